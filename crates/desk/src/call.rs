@@ -428,6 +428,11 @@ impl Wish {
         asked.unwrap_or(usual).min(TICKET_LIFETIME)
     }
 
+    /// The quotes that it sets or cancels, by their names.
+    pub fn changes(&self) -> Option<&[(String, Option<Quote>)]> {
+        if let Self::Quotes(changes) = self { Some(changes) } else { None }
+    }
+
     /// Whether it can only take orders off the books.
     pub fn only_ends(&self) -> bool {
         match self {

@@ -6,13 +6,21 @@ use veil_market::{Era, Moment, Time};
 
 /// An order is decided only as of a moment that was heard this lately.
 const FRESH_FOR: Duration = Duration::from_secs(5);
+/// The log's clock can run slow or fast by one part in this many.
+const SLEW_PARTS: u32 = 100;
+const LEAD_TRUSTED: Duration = Duration::from_secs(1);
 
 pub(crate) struct Clock {
     /// The machine's time of day at the local time zero.
     origin: Time,
     /// The latest moment, and when it was first heard.
     latest: Option<(Moment, Duration)>,
+    /// How old that moment was then, as far as earlier ones show. It may have lain unread in a pause.
+    lead: Duration,
     first_heard: Option<Duration>,
+    /// A time that the log's clock had not passed at a local one, by a request that was made since it
+    /// was first heard. An earlier request may have waited long for a link.
+    ceiling: Option<(Time, Duration)>,
     /// The era before the latest break, and until when the desk took it for the current one.
     before_break: Option<(Era, Duration)>,
     /// The eras that were lost with their times still ahead. Their answers would pass for new ones.
@@ -26,7 +34,9 @@ impl Clock {
         Self {
             origin: time_of_day - now,
             latest: None,
+            lead: Duration::ZERO,
             first_heard: None,
+            ceiling: None,
             before_break: None,
             lost: Vec::new(),
             is_confirmed: false,
@@ -52,7 +62,21 @@ impl Clock {
         !std::mem::replace(&mut self.is_confirmed, true) || has_gone_back
     }
 
+    /// Takes the `time` of the reply to a request that was `made` at that local time.
+    pub fn bound(&mut self, made: Duration, time: Time, now: Duration) {
+        let took = now.saturating_sub(made);
+        let excess = span(time + took + took / SLEW_PARTS, self.at(now));
+        self.lead = self.lead.saturating_sub(excess);
+        if self.was_known_at(made) {
+            self.ceiling.get_or_insert((time, made));
+        }
+    }
+
     fn follow(&mut self, moment: Moment, now: Duration) {
+        let before = self.latest.filter(|(last, _)| last.era == moment.era);
+        self.lead = before.map_or(Duration::ZERO, |(_, heard)| {
+            span(moment.time, self.at(now) - now.saturating_sub(heard) / SLEW_PARTS)
+        });
         if let Some((last, heard)) = self.latest.filter(|(last, _)| last.era != moment.era) {
             self.before_break = Some((last.era, now.min(heard + FRESH_FOR)));
         }
@@ -86,14 +110,30 @@ impl Clock {
         self.first_heard.is_some_and(|heard| heard <= local)
     }
 
+    /// Whether the latest moment is much older than expected. Only a reply tells if the desk's own clock
+    /// has jumped.
+    pub fn is_behind(&self) -> bool {
+        self.lead > LEAD_TRUSTED
+    }
+
+    /// The most that the log's clock can have shown at a `local` time before it was first heard.
+    pub fn most_at(&self, local: Duration) -> Option<Time> {
+        self.ceiling.map(|(time, made)| time + local - made)
+    }
+
     /// What the log's clock shows at the `local` time. An answer takes time to come, so this errs
     /// towards the past, and a deadline that is made from it is never late.
     pub fn at(&self, local: Duration) -> Time {
-        self.latest.map_or(Time(0), |(moment, heard)| moment.time + local - heard)
+        self.latest.map_or(Time(0), |(moment, heard)| moment.time + self.lead + local - heard)
     }
 
     /// The same, but by the machine's time of day until the log has been heard. That may err either way.
     pub fn guess_at(&self, local: Duration) -> Time {
         if self.latest.is_some() { self.at(local) } else { self.origin + local }
     }
+}
+
+/// It is zero if `to` is the earlier.
+fn span(from: Time, to: Time) -> Duration {
+    Duration::from_micros(to.0.saturating_sub(from.0))
 }

@@ -13,7 +13,7 @@
 //! | Waiting | Its funds are committed, and it queues for a note | Being signed, or failing |
 //! | Sent | A signed `Open` has no answer, and its notes are reserved | The log's answer, or a cancel when time is up |
 //! | Open | The log has its row, which claims one note | The log's word that the row has ended |
-//! | Ending | Its row has ended, and some fills may be unchecked | Catching up |
+//! | Ending | Its row has ended, but some fills may be unchecked, or another row may follow | Catching up, and the log's word on the next row |
 //! | Ended | It is in the history, and its note is free | |
 //!
 //! The desk replaces a row by itself to free proceeds or a quote's room, to pay fees, or to leave a
@@ -54,6 +54,7 @@ mod conference;
 mod desk;
 mod early_fills;
 mod exact;
+mod fences;
 mod io;
 mod mark;
 mod moment;

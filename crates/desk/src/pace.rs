@@ -22,6 +22,11 @@ impl Lateness {
         Self { took: answered.saturating_sub(sent), answered }
     }
 
+    /// `None` before the exchange's first answer.
+    pub fn took(self) -> Option<Duration> {
+        (!self.answered.is_zero()).then_some(self.took)
+    }
+
     pub fn least_gap(self, now: Duration) -> Duration {
         let is_recent = now < self.answered + LATENESS_LASTS;
         if is_recent { (2 * self.took).min(LATENESS_MAX) } else { Duration::ZERO }

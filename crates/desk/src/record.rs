@@ -136,7 +136,7 @@ pub struct Past {
     /// know the request, and puts the quote's own id here.
     pub(crate) withdrawn: Option<(OrderId, Failure)>,
     pub(crate) signed_on: Vec<PublicKey>,
-    /// Another device may yet open its next generation.
+    /// Only releases up to 0.7.0 set it, and nothing reads it.
     pub(crate) may_go_on: bool,
 }
 

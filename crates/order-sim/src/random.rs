@@ -188,7 +188,8 @@ impl Run {
         let (market, side, at) = self.price(trader);
         let at = if side == Side::Buy { at - 2 } else { at + 2 };
         let name = format!("{side:?} {level}");
-        let mut quote = Quote { market, show: self.show(), ..quote(side, self.rng.random_range(1..8), at) };
+        let mut quote =
+            Quote { market, show: self.show(), ..quote(side, self.rng.random_range(1..8), at) };
         if self.rng.random_bool(0.3) {
             quote.limit = quote.price;
         }

@@ -29,7 +29,10 @@ impl Desk {
         }
         order.is_cancelled |= is_earlier_quote;
         if order.row.is_none() && !order.work.is_own && !order.is_given_up() {
-            order.abandon();
+            match order.is_stop_between_rows() {
+                true => order.take_stop_on(self.now),
+                false => order.abandon(),
+            }
         }
         self.put_back(Box::new(order));
         self.orders.stir(id);
@@ -100,7 +103,7 @@ impl Desk {
         let fees = match &order.row {
             _ if order.wanted.pays_from_proceeds() => 0,
             Some(row) if order.awaits_stop() => row.ticket.fee_budget,
-            Some(row) if row.ticket.fee_budget > 0 && !order.rests(self.now) => self.fee(),
+            Some(row) if row.ticket.fee_budget > 0 && !order.rests() => self.fee(),
             Some(_) => 0,
             None => u64::from(order.work.pays) * self.fee(),
         };
@@ -125,10 +128,8 @@ impl Desk {
         if !order.has_outgrown_row() {
             give.amount = give.amount.min(held(balances, give.asset));
         }
-        let spare = balances
-            .held()
-            .filter(|_| order.rests(self.now) && !self.is_still_brief(order))
-            .map(|slot| {
+        let spare =
+            balances.held().filter(|_| order.rests() && !self.is_still_brief(order)).map(|slot| {
                 let needs = [give, fees].into_iter().filter(|need| need.asset == slot.asset);
                 Slot {
                     amount: needs.fold(slot.amount, |left, need| left.saturating_sub(need.amount)),

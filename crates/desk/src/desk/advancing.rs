@@ -44,7 +44,7 @@ impl Desk {
             let deadline = order.setting_deadline();
             let brief_until = order.brief_until();
             let work = &mut order.work;
-            let alarms = [work.cools_until, work.gives_up, work.rests_at];
+            let alarms = [work.cools_until, work.gives_up];
             let alarms = alarms
                 .into_iter()
                 .chain(work.sight.awaited_until)
@@ -63,14 +63,19 @@ impl Desk {
             order.make_up_for_fills();
             self.keep_within_volume(order);
         }
+        if is_caught_up && order.end.is_some_and(|end| !end.is_last) {
+            self.settle_next_row(order);
+        }
         match order.end {
             None => {}
             Some(end) if !end.is_last => {
-                self.chase_read(order, order.next_log_id(), Read::IfSilent);
+                let is_late =
+                    order.has_lacked_fees() && !order.may_get_next_row(self.clock.at(self.now));
+                let read = if is_late { Read::Now } else { Read::IfSilent };
+                self.chase_read(order, order.next_log_id(), read);
                 return Life::GoesOn;
             }
             Some(_) if !is_caught_up => return Life::GoesOn,
-            Some(_) if self.is_to_go_on(order) => order.go_on_paying(),
             Some(_) if order.has_outlasted_row() => order.go_on_quoting(),
             Some(_) => return Life::Over,
         }
@@ -99,15 +104,33 @@ impl Desk {
         Life::GoesOn
     }
 
-    /// Whether the order ended for lack of fees while it was entering, and so gets another row.
-    fn is_to_go_on(&self, order: &Order) -> bool {
+    /// Signs or bars the row that may follow one which has run out of fees. The desk that has placed the
+    /// order goes first, and any other only once the log has said that there is no such row yet.
+    fn settle_next_row(&self, order: &mut Order) {
         let work = &order.work;
-        let is_awaited =
-            work.callers.iter().any(|caller| matches!(caller.awaits, Awaits::Placed(_)));
-        let is_entering =
-            work.is_own && (is_awaited || work.enters_by_stop) && self.now < work.gives_up;
-        // A cancel goes on too, to bar the row that another device may be about to open.
-        order.has_run_out_of_fees() && (is_entering || order.is_cancelled)
+        let has_turn =
+            work.was_opened_here || work.enters_by_stop || work.is_absent || order.is_cancelled;
+        let has_rest = order.has_rest();
+        if work.was_opened_here && order.has_lacked_fees() && !has_rest {
+            return order.rule_out_next_row();
+        } else if !has_turn || !order.may_get_next_row(self.clock.at(self.now)) {
+            return;
+        }
+        let is_awaited = work.callers.iter().any(|caller| {
+            matches!(caller.awaits, Awaits::Placed(_))
+                && self.calls.pending.contains_key(&caller.call)
+        });
+        let is_placing = work.is_own && is_awaited && self.now < work.gives_up;
+        if order.is_cancelled || (has_rest && is_placing && !order.is_stop_entering()) {
+            // A cancel goes on too, to bar the row that another device may be about to open.
+            order.go_on_paying();
+        } else if has_rest && order.is_stop_entering() {
+            order.take_stop_on(self.now);
+            order.go_on_paying();
+        } else if is_awaited || work.was_opened_here {
+            order.go_on_paying();
+            order.refuse(Failure::Abandoned);
+        }
     }
 
     fn chase_attempt(&mut self, order: &mut Order) {
@@ -117,6 +140,7 @@ impl Desk {
             order.refuse(Decline::Late.into());
         } else if let Some(tries) = order.work.chases.take(Chase::Open, self.now) {
             if tries > 0 {
+                order.work.last_copied = Some(self.now);
                 self.read(order, open.ticket().id, tries);
             }
             // The exchange may have dropped the `Set` that followed an earlier copy.
@@ -174,8 +198,6 @@ impl Desk {
     }
 
     fn tend_row(&mut self, order: &mut Order) {
-        let link = self.links.get(&order.wanted.exchange).filter(|link| link.leader.is_some());
-        order.await_leader(link.map(|link| link.since));
         let is_late = self.now >= order.work.gives_up;
         // A replacement that its owner did not ask for may fail, and the row then stays as it is.
         // One that has only lapsed, or was shed, is signed again for as long as its call waits.
@@ -203,7 +225,7 @@ impl Desk {
         self.queue_if_wanting(order);
         if order.work.is_in_doubt {
             self.chase_read(order, order.log_id(), Read::Now);
-        } else if order.is_suspended() || !order.rests(self.now) {
+        } else if order.is_suspended() || !order.rests() {
             self.chase_read(order, order.log_id(), Read::IfSilent);
         }
     }
@@ -233,6 +255,11 @@ impl Desk {
         let everyone = Route::Everyone(Some(order.wanted.exchange));
         let route = if tries > 1 && order.is_described { everyone } else { Route::Gateway };
         self.asks.entry((Question::Read, route)).or_default().push(id);
+        // A new leader, or a new stream, does not repeat that a row rests.
+        let may_rest = !order.wanted.is_quote && !order.is_immediate();
+        if may_rest && order.open_row().is_some() && !order.rests() {
+            self.tell_leader(order.wanted.exchange, ToExchange::Look(id));
+        }
     }
 
     fn chase_cancel(&mut self, order: &mut Order) {

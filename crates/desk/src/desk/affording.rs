@@ -33,6 +33,9 @@ impl Desk {
         // A quote's signed price is only a limit, like that of an immediate order.
         let kind = if order.wanted.is_quote { Kind::ImmediateOrCancel } else { wanted.kind };
         let terms = LimitOrder { size: order.left(), kind, ..wanted };
+        if order.generation > 0 && !order.wanted.is_quote && !rules.halted {
+            return None;
+        }
         let carried_on = order.work.replacing.and_then(|replacing| {
             let old = self.orders.get(replacing.order)?;
             (replacing.keeps_size || old.left() == terms.size).then_some(old.wanted.order.price)

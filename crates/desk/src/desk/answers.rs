@@ -42,7 +42,7 @@ impl Desk {
         // A break has suspended every row, and may have lost some.
         if era.is_some() && era != self.clock.moment().map(|moment| moment.era) {
             self.search_anew();
-        } else if era.is_some_and(|era| era != stamp.moment.era) {
+        } else if era.is_some_and(|era| era != stamp.moment.era) || self.clock.is_behind() {
             // It is an old answer, or the log's clock has gone back. Only a reply can tell.
             self.ask_for_clock();
         }
@@ -113,7 +113,6 @@ impl Desk {
     }
 
     fn take_end(&mut self, ended: Ended, position: Position, era: Era) {
-        let now = self.now;
         self.see_other_run(ended.id, ended.ended);
         let may_be_behind = self.search.is_under_way();
         let has_seen_break = ended.row.as_ref().is_some_and(|row| row.ticket.era != era);
@@ -121,14 +120,14 @@ impl Desk {
         let open_by = ended.row.as_ref().map_or(Time::NEVER, |row| row.ticket.open_by);
         let order = match ended.row.clone().filter(|row| self.is_own_row(row)) {
             Some(row) => self.take_row(row, position, None).map(|order| {
-                // A folder may have taken the exchange's silence for a rest, and all must report the same.
+                // All folders must report the same, whatever an exchange has told them.
                 let ended_on_entry = matches!(ended.cause, Cause::SelfTrade | Cause::WouldTake);
                 order.has_stood &= !ended_on_entry || order.generation > 0;
                 order.has_stood |= order.wanted.stop.is_some() || ended.ended > open_by;
                 let is_old = ended.ended + TICKET_LIFETIME < position.time;
                 let lacked_fills = is_old && order.stop_awaiting_fills();
                 order.see_end(ended.cause, may_lack_fills || lacked_fills);
-                order.renew_stop(ended.ended, now);
+                order.see_chance_to_go_on(ended.ended);
                 order.id
             }),
             None => self.orders.stir_by_log_id(ended.id).and_then(|order| {

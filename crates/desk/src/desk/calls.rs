@@ -23,7 +23,11 @@ pub(super) fn patience_of(call: &Call) -> Duration {
 impl Desk {
     pub(super) fn take_call(&mut self, call: Call, permit: Option<Arc<Permit>>) {
         if self.calls.pending.len() >= CALLS_MAX * (1 + usize::from(call.wish.only_ends())) {
-            let outcome = Outcome::Failed(Failure::Overloaded);
+            let has_ended_quote = self.end_named_quotes(&call, |_| true);
+            let outcome = match has_ended_quote {
+                true => Outcome::Unknown,
+                false => Outcome::Failed(Failure::Overloaded),
+            };
             return self.journal.report(Report::Outcome {
                 call: call.id,
                 outcome,
@@ -43,9 +47,10 @@ impl Desk {
         self.calls.deadlines.insert((deadline, call.id));
         let id = order_id(&self.seed, self.chain_id(), &call.request_id);
         let is_forbidden = permit.is_some() && call.wish.needs_owner();
+        let (arrived, dated) = (call.arrived, self.date_on_arrival(&call));
         self.calls.pending.insert(
             call.id,
-            Pending { arrived: call.arrived, last_deadline, permit, ..Pending::new(id, deadline) },
+            Pending { arrived, dated, last_deadline, permit, ..Pending::new(id, deadline) },
         );
         if is_forbidden {
             return self.finish(call.id, Outcome::Failed(Forbidden::Call.into()));
@@ -325,6 +330,11 @@ impl Desk {
     }
 
     pub(super) fn expire_calls(&mut self) {
+        if self.calls.deadlines.first().is_some_and(|(deadline, _)| *deadline <= self.now) {
+            let undecided = std::mem::take(&mut self.calls.undecided);
+            undecided.iter().for_each(|call| self.lapse_settings(call));
+            self.calls.undecided = undecided;
+        }
         while let Some(&(_, call)) =
             self.calls.deadlines.first().filter(|(deadline, _)| *deadline <= self.now)
         {

@@ -11,14 +11,13 @@ use crate::names::{Exposure, memo_id, swept_memo};
 use crate::notes::Kept;
 use crate::order::{Awaits, Caller, Order};
 use crate::pool::Key;
-use crate::record::{Fact, Past, Subject};
+use crate::record::{Fact, Subject};
 
 impl Desk {
     pub(super) fn cancel(&mut self, id: OrderId, call: CallId, part: usize) {
         if self.orders.get(id).is_none() {
             let mut order = match self.journal.past(id) {
                 None => Order::undescribed(self.trader.public(), id),
-                Some(past) if past.may_go_on => self.next_generation_of(&past),
                 Some(mut past) => {
                     if past.summary.status == Status::Ended(Some(Cause::Upgraded)) {
                         // It is then not placed again.
@@ -52,23 +51,6 @@ impl Desk {
             return meant.first().copied();
         }
         found.inspect(|id| self.journal.put(subject, Fact::Targets(vec![*id])))
-    }
-
-    /// The order as another device may be about to open it again, so that a cancel can bar that.
-    fn next_generation_of(&self, past: &Past) -> Order {
-        let mut order = Order::undescribed(self.trader.public(), past.summary.id);
-        past.hand_down(&mut order);
-        order.generation = past.generation + 1;
-        order.request_tag = past.request_tag;
-        if let Some((exchange, terms)) = past.summary.terms {
-            order.is_described = true;
-            order.wanted.exchange = exchange;
-            order.wanted.order = terms;
-        }
-        if let Status::Ended(cause) = past.summary.status {
-            order.work.earlier_cause = cause;
-        }
-        order
     }
 
     pub(super) fn cancel_quotes(&mut self, call: &Call, market: Option<Pair>) {

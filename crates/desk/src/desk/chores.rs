@@ -31,6 +31,21 @@ const MOVE_LIFETIME: Duration = Duration::from_mins(2);
 impl Desk {
     /// Signs `moves`, each on the successors of those before it.
     pub(super) fn start_chore(&mut self, moves: &[Move], shown: Shown) -> u64 {
+        let is_cut =
+            matches!(moves, [first, next, ..] if first.from == next.from && next.to.is_none());
+        self.start_chore_for(if is_cut { CUT_PATIENCE } else { PATIENCE }, moves, shown)
+    }
+
+    /// Halves a note that resting orders are split from. They can do without that, so it has the
+    /// patience of a cut, beyond what the desk's link needs.
+    pub(super) fn start_crowds_split(&mut self, split: Move) {
+        let is_shown = self.notes.pool.is_ready(&split.from);
+        let took = self.links.values().filter_map(|link| link.lateness.took()).max();
+        let patience = took.map_or(PATIENCE, |took| (CUT_PATIENCE + 4 * took).min(PATIENCE));
+        self.start_chore_for(patience, &[split], Shown { sender: is_shown, receiver: is_shown });
+    }
+
+    fn start_chore_for(&mut self, patience: Duration, moves: &[Move], shown: Shown) -> u64 {
         let number = self.next_number();
         let mut latest: BTreeMap<Key, HeldNote> = BTreeMap::new();
         for key in moves.iter().flat_map(|step| [Some(step.from), step.to]).flatten() {
@@ -50,9 +65,6 @@ impl Desk {
         for (step, (_, action)) in moves.iter().zip(&signed) {
             self.notes.note_move(&step.from, action, MoveCause::alone(step), self.chain.height);
         }
-        let is_cut =
-            matches!(moves, [first, next, ..] if first.from == next.from && next.to.is_none());
-        let patience = if is_cut { CUT_PATIENCE } else { PATIENCE };
         let ends = self.now + if signed.is_empty() { COOLING } else { patience };
         self.charge_moves(signed.iter().map(|(_, action)| action));
         let served = self.calls.served.and_then(|call| self.calls.pending.get(&call));
@@ -112,6 +124,7 @@ impl Desk {
         for (number, chore) in ended {
             if !chore.moves.is_empty() {
                 self.doubts_gateways_until = self.now + DOUBT;
+                self.are_gateways_silent = true;
                 self.check_notes_of(Holder::Chore(number));
             }
             self.notes.release(Holder::Chore(number));

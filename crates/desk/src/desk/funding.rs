@@ -69,9 +69,11 @@ impl Desk {
 
     /// Signs the order if it still wants that. So many are `waiting` for its asset.
     pub(super) fn fund_order(&mut self, id: OrderId, waiting: usize) -> Result<(), Obstacle> {
-        let Some(order) = self.orders.get(id).filter(|order| self.wants_note(order)) else {
+        if !self.orders.get(id).is_some_and(|order| self.wants_note(order)) {
             return Ok(());
-        };
+        }
+        self.inherit_terms(id)?;
+        let order = self.orders.get(id).expect("it was just read");
         if waiting > 1 && self.has_waited_too_long(order) {
             return Err(Obstacle::Away);
         }
@@ -80,7 +82,7 @@ impl Desk {
             (None, None) => self.draft_first(order, waiting),
             (None, Some(Replacing { order: old, keeps_size })) => {
                 let is_open = |old: &&Order| {
-                    !old.is_given_up() && old.left() > 0 && old.end.is_none_or(|end| !end.is_last)
+                    !old.is_given_up() && old.has_rest() && old.end.is_none_or(|end| !end.is_last)
                 };
                 let Some(old) = self.orders.get(old).filter(is_open) else {
                     self.fail_signing(id, Failure::NothingToReplace);
@@ -88,7 +90,9 @@ impl Desk {
                 };
                 let size = if keeps_size { old.left() } else { order.left() };
                 let terms = LimitOrder { size, ..order.wanted.order };
-                self.draft_replacement(old, terms, self.fills_to_pay(order))
+                // The fees that the old stop holds are not available, and so not in the usual share.
+                let held = if order.awaits_stop() { old.fills_paid() } else { 0 };
+                self.draft_replacement(old, terms, self.fills_to_pay(order).max(held))
             }
         };
         // The notes may be out of date, so an order gets one try on them as they are.
@@ -330,7 +334,9 @@ impl Desk {
         }
         let with_split = Need { room: None, ..need.and_fees(planner.fee) };
         let from = self.find_note(&with_split, self.patience(order, waiting))?;
-        if let Some(split) = planner.spread(&from, &with_split, self.sources_wanted(order)) {
+        if !self.are_gateways_silent
+            && let Some(split) = planner.spread(&from, &with_split, self.sources_wanted(order))
+        {
             return Err(Obstacle::Crowd(split));
         }
         let terms = self.with_room(order, terms, &from, &with_split);

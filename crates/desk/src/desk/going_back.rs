@@ -13,11 +13,13 @@ impl Desk {
     /// The log has replied at this `moment` to the request with this `nonce`.
     pub(super) fn confirm_clock(&mut self, nonce: u64, moment: Moment) {
         // A named sweep has the nonces of its earlier runs too, so its reply may be an old one.
-        let request = self.errands.get(&nonce).map(|errand| &errand.signed.request);
-        let Some(asked_in) = request.filter(|it| it.sweep_id().is_none()).map(|it| it.era) else {
+        let errand = self.errands.get(&nonce).filter(|it| it.signed.request.sweep_id().is_none());
+        let Some((asked_in, made)) = errand.map(|it| (it.signed.request.era, it.made)) else {
             return;
         };
-        if !self.clock.confirm(asked_in, moment, self.now) {
+        let may_be_ahead = self.clock.confirm(asked_in, moment, self.now);
+        self.clock.bound(made, moment.time, self.now);
+        if !may_be_ahead {
             return;
         }
         let before = Position { time: moment.time - Duration::from_micros(1), index: 0 };
@@ -28,7 +30,7 @@ impl Desk {
             order.work.is_in_doubt = true;
         }
         if self.clock.has_lost(asked_in) {
-            self.calls.swept = self.calls.swept.min(before.time);
+            self.calls.fences.take_back_to(before.time);
             self.first_term = None;
             self.search_anew();
             let passed_over = self.links.values_mut().filter_map(|link| link.passed_over.take());

@@ -98,6 +98,7 @@ impl Desk {
             waits: 0,
             chores: BTreeMap::new(),
             doubts_gateways_until: Duration::ZERO,
+            are_gateways_silent: false,
             errands: BTreeMap::new(),
             asks: BTreeMap::new(),
             search: Search { is_wanted: true, ..Search::default() },
@@ -137,7 +138,10 @@ impl Desk {
                 self.follow(action.legs(), None, None, News::Sighted(None));
             }
             Input::Refused(nullifier) => self.drop_refused_chore(&nullifier),
-            Input::LookedUp(number, spends) => self.take_spends(number, &spends),
+            Input::LookedUp(number, spends) => {
+                self.are_gateways_silent = false;
+                self.take_spends(number, &spends);
+            }
             Input::Found { note, exposure } => self.take_note(Kept::new(*note, exposure)),
             Input::Exited(name) => self.forget_note(&name),
             Input::Brief(briefing) => self.take_briefing(*briefing),
@@ -203,7 +207,11 @@ impl Desk {
         let orders = BTreeMap::from_iter(
             records.iter().flat_map(|record| &record.orders).map(|(id, order)| (id, order)),
         );
-        orders.into_values().flatten().for_each(|order| self.admit(order.clone()));
+        for mut order in orders.into_values().flatten().cloned() {
+            // An earlier start has had its exchange's word.
+            order.work.rested = order.has_stood.then_some((order.log_id(), 0));
+            self.admit(order);
+        }
         self.notes.take_changes();
         self.orders.take_changes();
     }

@@ -13,7 +13,7 @@ impl Desk {
     /// Answers the calls that wait for it to rest, or to stand as stated.
     pub(super) fn answer_if_placed(&mut self, order: &mut Order) {
         let is_quiet = order.work.attempt.is_none() && !order.is_cancelled;
-        let stands = order.rests(self.now)
+        let stands = order.rests()
             || ((order.awaits_stop() || order.is_foreign_quote()) && order.open_row().is_some());
         // A row that an earlier start saved as it opened may have been turned away just after that.
         let has_entered = stands && (order.has_stood || order.work.era.is_some());
@@ -94,7 +94,7 @@ impl Desk {
                     .map(|quote| quote.request)
                     .zip(order.setting_failure())
                     .or(is_orphan.then_some((order.id, Failure::Abandoned))),
-                may_go_on: order.has_run_out_of_fees(),
+                may_go_on: false,
                 signed_on: std::mem::take(&mut order.signed_on),
             };
             self.journal.put(Subject::Order(order.id), Fact::Order(Box::new(past)));

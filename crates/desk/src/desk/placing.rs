@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use veil_market::{
-    BadTicket, Cause, ExchangeId, Kind, LimitOrder, Moment, OrderId, Pair, Rate, Side,
-    TICKET_LIFETIME, Ticket,
+    BadTicket, Cause, Era, ExchangeId, Kind, LimitOrder, Moment, OrderId, Pair, Rate, Side,
+    TICKET_LIFETIME, Ticket, Time,
 };
 use veil_protocol::{Asset, Slot};
 
@@ -99,6 +99,7 @@ impl Desk {
             return None;
         }
         let misdated = self.check_date(call, moment.era)?.err();
+        let date = self.date_of(call, moment.era)?;
         let mut order = match call.wish {
             Wish::Place(place) => match self.order_to_place(id, &place, call)? {
                 Ok(order) => order,
@@ -107,7 +108,7 @@ impl Desk {
             Wish::Replace { order, price, size } => self.order_to_replace(id, order, price, size),
             _ => unreachable!("only these calls place an order"),
         };
-        self.take_on(&mut order, call, moment);
+        self.take_on(&mut order, call, moment.era, date);
         let stopped = self.check_switches(call, Stopped::All, order.wanted.order.market).err();
         order.work.failure = misdated.or(stopped).or(order.work.failure);
         if let Wish::Place(place) = call.wish
@@ -176,20 +177,21 @@ impl Desk {
     }
 
     /// Gives the order the times of its call, and makes it this start's.
-    pub(super) fn take_on(&mut self, order: &mut Order, call: &Call, moment: Moment) {
+    pub(super) fn take_on(&mut self, order: &mut Order, call: &Call, era: Era, date: Time) {
         // The last quarter is for learning the outcome.
         let gives_up = call.arrived + patience_of(call) * 3 / 4;
         // Any device's sweep must stop the calls that came before it, and only those.
-        let as_of = match self.clock.was_known_at(call.given()) {
-            true => self.clock.at(call.given()).max(self.calls.swept),
-            false => moment.time,
-        };
+        let Ticket { exchange, order: LimitOrder { market, .. }, .. } = order.wanted;
+        let as_of = self.past_own_sweeps(call, date, market.pair(), exchange);
         order.placed.get_or_insert(as_of);
         let wanted = &mut order.wanted;
         // A break may have lost a sweep or a cancel that came after the call.
-        wanted.era = self.clock.past_era_at(call.given()).unwrap_or(moment.era);
+        wanted.era = self.clock.past_era_at(call.given()).unwrap_or(era);
         wanted.as_of = as_of;
-        wanted.open_by = self.clock.at(gives_up).min(as_of + TICKET_LIFETIME);
+        wanted.open_by = self
+            .clock
+            .at(gives_up)
+            .min(date + gives_up.saturating_sub(call.given()).min(TICKET_LIFETIME));
         wanted.guard =
             self.cover.filter(|_| matches!(call.origin, Origin::Here | Origin::Queued { .. }));
         let work = &mut order.work;
@@ -338,7 +340,7 @@ impl Desk {
     ) -> Order {
         // Its last fill comes before its end.
         let is_replaceable = |old: &&Order| {
-            !old.wanted.is_quote && !old.is_immediate() && old.is_described && old.left() > 0
+            !old.wanted.is_quote && !old.is_immediate() && old.is_described && old.has_rest()
         };
         let Some(old) = self.orders.get(old).filter(is_replaceable) else {
             let mut order = self
@@ -360,10 +362,11 @@ impl Desk {
             // A size that followed what is left would give the fills away.
             show: was.show,
             is_fill_or_kill: was.is_fill_or_kill,
-            stop: was.stop.filter(|_| old.awaits_stop()),
+            stop: was.stop,
             deadline: was.deadline,
             ..plain_ticket(self.trader.public(), id, terms)
         });
+        order.inherit(old.bequest());
         order.work.replacing = Some(Replacing { order: old.id, keeps_size: size.is_none() });
         order
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use veil_market::{Kind, LimitOrder, Moment, OrderId, TICKET_LIFETIME};
+use veil_market::{Era, Kind, LimitOrder, OrderId, TICKET_LIFETIME, Time};
 
 use super::state::{Desk, Shape, Stopped};
 use super::stating::backs_away;
@@ -41,10 +41,35 @@ impl Desk {
             changes.iter().all(|(_, quote)| quote.is_none()) && self.calls.undecided.is_empty();
         let moment =
             self.moment_to_decide().filter(|_| self.can_quote() && !self.is_sweeping(None));
-        if moment.is_none() && !only_cancels {
-            self.cancel_ahead(call, changes);
+        let dated = moment.and_then(|it| Some((it.era, self.date_of(call, it.era)?)));
+        if dated.is_none() && !only_cancels {
+            let has_ended_quote = self.end_named_quotes(call, Option::is_none);
+            self.pending(call.id).has_changed_ahead |= has_ended_quote;
             return false;
         }
+        self.change_quotes(call, changes, dated)
+    }
+
+    /// A call that is still undecided at its deadline fails each setting, which ends the old quote.
+    pub(super) fn lapse_settings(&mut self, call: &Call) {
+        let is_due = self.calls.pending.get(&call.id).is_some_and(|it| it.deadline <= self.now);
+        let Some(changes) = call.wish.changes().filter(|_| is_due) else { return };
+        if changes.iter().any(|(name, _)| self.quotes.contains_key(name)) {
+            self.change_quotes(call, changes, None);
+            self.calls.pending.entry(call.id).and_modify(|pending| pending.is_decided = true);
+        } else {
+            // An earlier call may have more patience, and must not set its price after this answer.
+            changes.iter().for_each(|(name, _)| _ = self.is_latest_change(name, call.arrived));
+        }
+    }
+
+    /// Each setting fails unless the call is `dated`. Returns whether every change has begun.
+    fn change_quotes(
+        &mut self,
+        call: &Call,
+        changes: &[(String, Option<Quote>)],
+        dated: Option<(Era, Time)>,
+    ) -> bool {
         let mut begun = std::mem::take(&mut self.pending(call.id).begun);
         if begun.is_empty() {
             self.shape(call.id, Shape::Quotes, changes.len());
@@ -62,7 +87,8 @@ impl Desk {
         let (mut has_changed, mut holds_rest) = (false, false);
         for (part, (name, quote)) in due {
             // What a setting lacks depends on the changes before it, which can free funds or take them.
-            if quote.is_some_and(|quote| holds_rest || self.awaits_payment(call, name, &quote)) {
+            let setting = quote.filter(|_| dated.is_some());
+            if setting.is_some_and(|quote| holds_rest || self.awaits_payment(call, name, &quote)) {
                 // A quote that stands may have to move before the next can. A sold-out side holds up none.
                 holds_rest |= self.named_quote(name).is_some();
                 continue;
@@ -76,9 +102,10 @@ impl Desk {
             let is_repeated = changes.iter().filter(|(other, _)| other == name).count() > 1;
             let is_named_well = !is_repeated && (1..=QUOTE_NAME_BYTES_MAX).contains(&name.len());
             let caller = Caller { call: call.id, part, awaits: Awaits::Stated };
-            let set = quote.zip(moment).map(|(quote, moment)| match is_named_well {
-                true => self.set_quote(call, moment, name, &quote, caller),
-                false => Err(Failure::BadQuoteName),
+            let set = quote.map(|quote| match dated {
+                _ if !is_named_well => Err(Failure::BadQuoteName),
+                Some(dated) => self.set_quote(call, dated, name, &quote, caller),
+                None => Err(Failure::Deadline),
             });
             let change = (self.quotes.get(name).copied(), set.clone().and_then(Result::err));
             begun[part] = Some(change.clone());
@@ -119,17 +146,23 @@ impl Desk {
             || any_quote().is_some_and(|order| order.work.is_own)
     }
 
-    /// Ends the quotes that a call cancels, while its settings have to wait.
-    fn cancel_ahead(&mut self, call: &Call, changes: &[(String, Option<Quote>)]) {
-        for (name, _) in changes.iter().filter(|(_, quote)| quote.is_none()) {
+    /// Ends the quotes whose changes in `call` are `chosen`, without deciding it. Returns whether it has any.
+    pub(super) fn end_named_quotes(
+        &mut self,
+        call: &Call,
+        chosen: fn(&Option<Quote>) -> bool,
+    ) -> bool {
+        let mut has_ended = false;
+        for (name, _) in call.wish.changes().into_iter().flatten().filter(|(_, it)| chosen(it)) {
             let is_latest = self.calls.changed.get(name) <= Some(&call.arrived);
             let standing = self.named_quote(name).filter(|order| is_latest && !order.is_cancelled);
             if let Some(order) = standing.map(|order| order.id).and_then(|id| self.orders.stir(id))
             {
                 order.is_cancelled = true;
-                self.pending(call.id).has_changed_ahead = true;
+                has_ended = true;
             }
         }
+        has_ended
     }
 
     /// Notes a change of `name`, unless one that `arrived` later has reached the desk first.
@@ -229,7 +262,7 @@ impl Desk {
     fn set_quote(
         &mut self,
         call: &Call,
-        moment: Moment,
+        (era, date): (Era, Time),
         name: &str,
         quote: &Quote,
         caller: Caller,
@@ -290,7 +323,6 @@ impl Desk {
                 order
             }
         };
-        self.take_on(&mut order, call, moment);
         let start = self.clock.at(call.arrived);
         order.wanted.order = LimitOrder { size: total, ..terms };
         order.name = Some(name.to_owned());
@@ -300,6 +332,7 @@ impl Desk {
         order.work.charge = charge;
         order.wanted.exchange = exchange;
         order.wanted.deadline = start + lifetime;
+        self.take_on(&mut order, call, era, date);
         let before = order.work.quote.take();
         // The setting before may have traded, so a failure of this one is not also its failure.
         if before.as_ref().is_some_and(|before| before.offered_in.is_some()) {

@@ -38,6 +38,24 @@ impl Desk {
         self.draft_next_generation(order, if is_worn { Purpose::Leave } else { Purpose::Keep })
     }
 
+    /// Brings a replacement up to date with the order that it is to end, before each of its drafts.
+    pub(super) fn inherit_terms(&mut self, id: OrderId) -> Result<(), Obstacle> {
+        let order = self.orders.get(id).expect("the caller found it");
+        let replacing = order.work.replacing.filter(|_| order.row.is_none());
+        let Some(old) = replacing.and_then(|it| self.orders.get(it.order)) else { return Ok(()) };
+        // Nobody tells a desk of a trigger, and an exchange that restarts forgets to hand it down.
+        let may_be_triggered = old.awaits_stop()
+            && old.open_row().is_some()
+            && old.work.row_shown <= order.work.arrived;
+        if may_be_triggered {
+            self.keep_reading(vec![old.log_id()]);
+            return Err(Obstacle::Away);
+        }
+        let bequest = old.bequest();
+        self.orders.stir(id).expect("it was just read").inherit(bequest);
+        Ok(())
+    }
+
     /// A new order with these `terms`, which ends `old` as it opens.
     pub(super) fn draft_replacement(
         &self,
@@ -65,7 +83,7 @@ impl Desk {
             && self.now < order.work.gives_up
             && order.fills_max.is_none()
             && order.row_fills() > 0
-            && order.rests(self.now)
+            && order.rests()
             && order.open_row().is_some_and(|row| row.last_step < STEP_LIMIT - 1)
     }
 
@@ -111,7 +129,7 @@ impl Desk {
     /// Whether this quote's row is entering the book, and then has FEE that a move can take back.
     fn will_spare_fees(&self, id: OrderId) -> bool {
         let is_entering =
-            |order: &&Order| !order.rests(self.now) && self.leader(order.wanted.exchange).is_some();
+            |order: &&Order| !order.rests() && self.leader(order.wanted.exchange).is_some();
         let Some(kept) = self.orders.get(id).filter(is_entering).and_then(|it| self.note_of(it))
         else {
             return false;
@@ -145,7 +163,7 @@ impl Desk {
     }
 
     pub(super) fn can_replace_unasked(&self, order: &Order) -> bool {
-        let is_standing = order.rests(self.now)
+        let is_standing = order.rests()
             && !order.is_suspended()
             && !order.work.is_in_doubt
             && order.work.era.is_some();
@@ -162,7 +180,7 @@ impl Desk {
     }
 
     fn draft_next_generation(&self, order: &Order, purpose: Purpose) -> Result<Draft, Obstacle> {
-        let (row, kept) = order.open_row().zip(self.note_of(order)).ok_or(Obstacle::Busy)?;
+        let kept = self.note_of(order).ok_or(Obstacle::Busy)?;
         let mut terms = LimitOrder { size: order.left(), ..*order.signed_terms() };
         // A quote's latest setting may have a tighter limit than its row.
         terms = terms.improved_to(order.wanted.order.price).unwrap_or(terms);
@@ -185,9 +203,7 @@ impl Desk {
             terms.size = affordable.try_into().unwrap_or(terms.size);
         }
         // A stop that is still to be reached keeps its fees. Any other order only rests from now on.
-        let budget = if order.awaits_stop() { row.ticket.fee_budget } else { 0 };
-        let fills = budget.checked_div(row.ticket.max_fee.units().unsigned_abs()).unwrap_or(0);
-        self.draft_on_row(order, with_whole_value(order, terms), fills, purpose)
+        self.draft_on_row(order, with_whole_value(order, terms), order.fills_paid(), purpose)
     }
 
     /// One move cannot both bring a quote funds and take its proceeds away. So if its note may lack

@@ -38,7 +38,8 @@ impl Desk {
     ) -> u64 {
         let signed = self.sign_request(ask, sweep_id, earliest);
         let nonce = signed.request.nonce;
-        self.errands.insert(nonce, Errand { signed, pace: Pace::default(), callers });
+        self.errands
+            .insert(nonce, Errand { signed, made: self.now, pace: Pace::default(), callers });
         nonce
     }
 
@@ -59,7 +60,22 @@ impl Desk {
         }
     }
 
+    /// Reads `ids` until the log replies, unless that is under way.
+    pub(super) fn keep_reading(&mut self, ids: Vec<OrderId>) {
+        let ask = Ask::Read(ids);
+        if !self.errands.values().any(|errand| errand.signed.request.ask == ask) {
+            self.run_errand(ask, Vec::new());
+        }
+    }
+
     pub(super) fn take_reply(&mut self, nonce: u64, reply: Reply, era: Era) {
+        if let Reply::Swept { market, at, .. } = reply {
+            self.calls.fences.see(
+                market,
+                at,
+                self.errands.contains_key(&nonce).then_some(self.now),
+            );
+        }
         let Some(errand) = self.errands.get(&nonce) else { return };
         let is_accepted = match (&errand.signed.request.ask, &reply) {
             (Ask::List { .. }, Reply::Page { rows, .. }) => self.has_seen_rows(rows),

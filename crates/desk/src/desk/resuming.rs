@@ -28,8 +28,10 @@ impl Desk {
         let nonce = self.next_number();
         let request = Request { trader: self.trader.public(), era: moment.era, as_of, nonce, ask };
         let signed = Arc::new(request.sign(self.chain_id(), &self.trader));
-        self.errands
-            .insert(nonce, Errand { signed, pace: Pace::default(), callers: vec![call.id] });
+        self.errands.insert(
+            nonce,
+            Errand { signed, made: self.now, pace: Pace::default(), callers: vec![call.id] },
+        );
         true
     }
 }

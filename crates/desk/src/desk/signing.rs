@@ -90,9 +90,6 @@ impl Desk {
     }
 
     fn sign_open(&mut self, order: &mut Order, draft: &Draft) -> Result<(), BadTicket> {
-        if let Some(old) = order.work.replacing.filter(|_| order.row.is_none()) {
-            order.fills_max = self.orders.get(old.order).and_then(Order::fills_left);
-        }
         if order.work.signings == 0 {
             order.work.first_nonce = self.rng.random();
         }

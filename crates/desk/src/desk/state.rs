@@ -16,6 +16,7 @@ use veil_protocol::{
 use crate::call::{Call, CallId, Failure, LoanId, Outcome};
 use crate::clock::Clock;
 use crate::early_fills::EarlyFills;
+use crate::fences::Fences;
 use crate::io::{Chain, Output, Stream};
 use crate::notes::Notes;
 use crate::orders::Orders;
@@ -67,6 +68,8 @@ pub struct Desk {
     pub(super) chores: BTreeMap<u64, Chore>,
     /// A chore has failed, so until then the desk starts none that it can do without.
     pub(super) doubts_gateways_until: Duration,
+    /// A chore has had no answer in time, and no gateway has answered a look-up since.
+    pub(super) are_gateways_silent: bool,
     pub(super) errands: BTreeMap<u64, Errand>,
     /// The ids to cancel, bar or read at the end of this poll.
     pub(super) asks: BTreeMap<(Question, Route), Vec<OrderId>>,
@@ -143,8 +146,7 @@ pub(super) struct Calls {
     /// When the owner last asked to cancel each kind, in one market or in all. A call that arrived
     /// before that places nothing, however late it reaches the desk.
     pub stops: BTreeMap<(Stopped, Option<Pair>), Duration>,
-    /// When the log took the owner's latest sweep.
-    pub swept: Time,
+    pub fences: Fences,
     /// The silence that the latest call for a timer allows.
     pub timer_span: Duration,
     /// When that call arrived, and the milliseconds that it asked for.
@@ -179,6 +181,8 @@ pub(super) struct Pending {
     pub permit: Option<Arc<Permit>>,
     pub took_offered_note: bool,
     pub arrived: Duration,
+    /// The log's era and time when it was given, as the desk knew them when it took the call.
+    pub dated: Option<(Era, Time)>,
     pub deadline: Duration,
     /// A hard cancel has until then, once its orders have ended and only its notes are left to spend.
     pub last_deadline: Duration,
@@ -257,6 +261,7 @@ pub(super) struct Chore {
 /// A request that is repeated until the log replies to it.
 pub(super) struct Errand {
     pub signed: Arc<SignedRequest>,
+    pub made: Duration,
     pub pace: Pace,
     pub callers: Vec<CallId>,
 }
@@ -353,6 +358,7 @@ impl Pending {
             last_deadline: deadline,
             places: false,
             arrived: Duration::ZERO,
+            dated: None,
             is_decided: false,
             has_changed_ahead: false,
             begun: Vec::new(),

@@ -145,9 +145,9 @@ impl Desk {
         // The same `Set` is sent again to a leader that does not know the row, and may then stand.
         quote.is_off_book =
             sent.total == 0 || result.is_err_and(|reason| reason != OffBook::NoSuchQuote);
-        if result.is_ok() {
+        if result != Err(OffBook::NoSuchQuote) {
             // An exchange says in no other way that a quote rests, and the desk would ask the log.
-            order.work.rests_at = order.work.rests_at.min(self.now);
+            order.work.rested = Some((id, 0));
         }
         let was_overtaken = sent.total < filled.saturating_add(quote.amount);
         match result {

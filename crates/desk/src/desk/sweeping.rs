@@ -134,7 +134,6 @@ impl Desk {
             return;
         };
         if orders.is_some() {
-            self.calls.swept = self.calls.swept.max(at);
             self.stop(Stopped::All, market, arrived);
         }
         targets.retain(|id| {

@@ -182,8 +182,7 @@ impl Desk {
                 return true;
             }
             Some(Obstacle::Crowd(split)) => {
-                let is_shown = self.notes.pool.is_ready(&split.from);
-                self.start_chore(&[split], Shown { sender: is_shown, receiver: is_shown });
+                self.start_crowds_split(split);
                 return true;
             }
             Some(Obstacle::Moves(moves)) => {

@@ -188,7 +188,7 @@ impl Order {
 
     /// Whether the desk has yet to learn if, or how, its row has ended, or how it stands.
     pub fn is_being_read(&self) -> bool {
-        self.end.is_some()
+        self.end.is_some_and(|end| end.is_last || !self.work.is_absent)
             || self.work.sight.awaited_until.is_some()
             || (self.row.is_some() && self.work.is_in_doubt)
     }
@@ -228,11 +228,7 @@ impl Order {
         let was_late = cause == Some(Cause::Disconnected) && self.wanted.guard.is_none();
         let has_run_out =
             matches!(cause, Some(Filled | Expired | OutOfSteps | Dust | Indivisible | BelowLeast));
-        (has_run_out || was_late)
-            && self.is_being_set()
-            && !self.is_given_up()
-            && self.left() > 0
-            && self.fills_left() != Some(0)
+        (has_run_out || was_late) && self.is_being_set() && !self.is_given_up() && self.has_rest()
     }
 
     /// Why the latest setting of a quote that has ended was not done. One that has traded was.
@@ -336,12 +332,20 @@ impl Order {
 
     /// Whether its row has ended only for lack of fees, so that the desk that places it may go on.
     pub fn has_run_out_of_fees(&self) -> bool {
-        let lacked_fees = match self.end.filter(|end| !end.was_barred).and_then(|end| end.cause) {
+        self.has_lacked_fees() && self.has_rest()
+    }
+
+    pub fn has_lacked_fees(&self) -> bool {
+        match self.end.filter(|end| !end.was_barred).and_then(|end| end.cause) {
             Some(Cause::WouldTake) => self.wanted.order.kind == Kind::GoodTillTime,
             Some(Cause::OutOfFees | Cause::OutOfSteps) => !self.wanted.is_quote,
             _ => false,
-        };
-        lacked_fees && self.left() > 0 && self.fills_left() != Some(0)
+        }
+    }
+
+    /// Whether its owner's amount and fills are not used up.
+    pub fn has_rest(&self) -> bool {
+        self.left() > 0 && self.fills_left() != Some(0)
     }
 
     /// Whether it is a quote that this start has no say over.
@@ -373,11 +377,24 @@ impl Order {
         self.wanted.stop.is_some() && !is_triggered && self.traded.fills == 0
     }
 
-    /// Whether its row is past taking, so that a replacement needs no fees.
-    pub fn rests(&self, now: Duration) -> bool {
-        let has_entered = |(id, fills)| id == self.log_id() && fills <= self.row_fills();
-        let has_entered = self.work.rested.is_some_and(has_entered) || now >= self.work.rests_at;
-        self.open_row().is_some() && !self.is_immediate() && has_entered
+    /// The fills whose fees its row holds while it waits for its stop.
+    pub fn fills_paid(&self) -> u64 {
+        let ticket = self.row.as_ref().filter(|_| self.awaits_stop()).map(|row| &row.ticket);
+        let fills =
+            ticket.and_then(|it| it.fee_budget.checked_div(it.max_fee.units().unsigned_abs()));
+        fills.unwrap_or(0)
+    }
+
+    /// Whether its row is past taking, so that a replacement needs no fees. Its exchange says so, or
+    /// the log has shown it open when no row that pays could follow it any more.
+    pub fn rests(&self) -> bool {
+        let is_its_word = |(id, fills)| id == self.log_id() && fills <= self.row_fills();
+        let has_entered = |row: &Row| {
+            self.work.rested.is_some_and(is_its_word)
+                || self.seen.time > row.ticket.open_by
+                || self.is_foreign_quote()
+        };
+        !self.is_immediate() && self.open_row().is_some_and(has_entered)
     }
 
     /// Whether a call waits for a quote to stand as its row does not allow, or wants tighter bounds signed.

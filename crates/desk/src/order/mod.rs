@@ -1,6 +1,7 @@
 //! One order: what its owner wants, what the log has said of it, and what is under way.
 
 mod facts;
+mod going_on;
 mod offering;
 mod stating;
 mod tickets;

@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use veil_market::{
-    BadTicket, Cause, Decline, Ended, GUARD_LIFETIME, Kind, Moment, OrderId, Row, Time,
-};
+use veil_market::{BadTicket, Cause, Decline, Ended, Kind, Moment, OrderId, Row};
 use veil_protocol::{Breach, PublicKey, Refusal, TicketHash};
 
 use super::facts::{End, Order};
@@ -12,15 +10,8 @@ use super::tickets::{LIMITED, fills_signed, generation_of};
 use super::work::Position;
 use crate::call::Failure;
 
-/// An order counts as resting this long after it opened, even if its exchange stays silent.
-const ENTRY_TIME: Duration = Duration::from_secs(1);
-/// In this time a desk notices that a leader hangs, and a new leader matches the rows that it finds.
-/// Before that, it may wait as long as a guard lasts for a maker that is silent.
-const TAKEOVER_TIME: Duration = GUARD_LIFETIME.saturating_add(ENTRY_TIME);
 /// After a decline, an order waits this long for news of its notes before it tries others.
 const COOLING: Duration = Duration::from_millis(50);
-/// How long the rest of a triggered stop has to open, after each row that runs out of fees.
-const STOP_RENEWAL_TIME: Duration = Duration::from_secs(10);
 /// Another device's quote is unknown if its exchange says nothing of it for this long.
 const LOOK_TIME: Duration = Duration::from_secs(1);
 
@@ -44,6 +35,7 @@ impl Order {
         }
         self.generation = generation;
         self.seen = position;
+        self.work.row_shown = now;
         self.work.first_fill = (row.progress.fills > 0).then_some((row.salt, row.dated));
         self.row = Some(row);
         self.end = None;
@@ -81,27 +73,12 @@ impl Order {
         self.placed = self.placed.into_iter().chain([row.ticket.as_of]).min();
         self.request_tag = Some(row.ticket.request_tag);
         self.work.row_heard = now;
-        self.work.rests_at = now + ENTRY_TIME;
         self.work.rumoured_fills = 0;
         self.work.sight.setting = None;
         self.work.round = None;
         self.work.earlier_cause = None;
         if !self.is_cancelled {
             self.work.failure = None;
-        }
-    }
-
-    /// An order that is being placed may yet end for lack of fees, and is signed again only while its
-    /// call waits. So it counts as resting once a leader, there `since` then, has had time to match it.
-    pub fn await_leader(&mut self, since: Option<Duration>) {
-        let work = &mut self.work;
-        // This folder may have raced another, whose ticket has only just opened.
-        let is_young = self.row.as_ref().is_some_and(|row| self.seen.time <= row.ticket.open_by);
-        let is_entering = (work.was_opened_here || (work.is_own && is_young)) && !self.has_stood;
-        if is_entering && self.wanted.order.kind == Kind::GoodTillTime {
-            let matched = since.map_or(Duration::MAX, |it| it.max(work.row_heard) + TAKEOVER_TIME);
-            let last = work.gives_up.saturating_sub(ENTRY_TIME);
-            work.rests_at = matched.min(last).max(work.row_heard + ENTRY_TIME);
         }
     }
 
@@ -118,11 +95,17 @@ impl Order {
         let is_latest_row = self.work.attempt.is_none()
             && !self.has_run_out_of_fees()
             && self.end.is_none_or(|end| end.is_last);
+        if is_latest_row {
+            self.count_earlier_rows();
+        }
+    }
+
+    /// No later row can have had fills, so all that are not this row's have come before it.
+    pub(super) fn count_earlier_rows(&mut self) {
         let is_too_small = |row: &&Row| {
             self.wanted.order.size < self.traded_before(row).saturating_add(row.ticket.order.size)
         };
-        if is_latest_row
-            && self.work.quote.is_none()
+        if self.work.quote.is_none()
             && let Some(row) = self.row.as_ref().filter(is_too_small).cloned()
         {
             self.add_earlier_rows(&row);
@@ -139,10 +122,6 @@ impl Order {
             needs_round: may_lack_fills || self.work.has_fills_elsewhere,
             was_barred: false,
         });
-        // Whoever placed it may have gone on with another row.
-        if !self.work.was_opened_here && self.has_run_out_of_fees() {
-            self.end = self.end.map(|end| End { is_last: false, ..end });
-        }
     }
 
     /// Drops its row's count of fills that have not been checked, and returns whether there were any.
@@ -153,20 +132,6 @@ impl Order {
             row.progress.fills = row.progress.fills.min(counted);
         }
         lacked_fills
-    }
-
-    /// Gives a stop the time for another row, if its last one `ended` then for lack of fees.
-    pub fn renew_stop(&mut self, ended: Time, now: Duration) {
-        let is_stop = self.wanted.stop.is_some() || self.work.enters_by_stop;
-        let has_filled = self.row.as_ref().is_some_and(|row| row.progress.fills > 0);
-        if is_stop && has_filled && self.work.is_own && self.has_run_out_of_fees() {
-            // Any sweep since that end must stop the next row.
-            self.wanted.as_of = ended - Duration::from_micros(1);
-            self.wanted.open_by = ended + STOP_RENEWAL_TIME;
-            self.wanted.era = self.work.era.unwrap_or(self.wanted.era);
-            self.work.gives_up = now + STOP_RENEWAL_TIME;
-            self.work.enters_by_stop = true;
-        }
     }
 
     /// A fill or a remembered end shows that it has opened. Only a row says when, as this call may be a repeat.
@@ -202,6 +167,10 @@ impl Order {
             needs_round: true,
             was_barred: false,
         });
+        // Another row may have followed it long ago, and still be open.
+        if self.has_run_out_of_fees() {
+            self.await_next_row();
+        }
         true
     }
 
@@ -259,7 +228,10 @@ impl Order {
             self.work.failure = Some(Failure::Deadline);
         }
         if id == self.next_log_id() && self.end.is_some() {
-            self.rule_out_next_row();
+            match self.may_get_next_row(moment.time) {
+                true => self.work.is_absent = true,
+                false => self.rule_out_next_row(),
+            }
         } else if self.is_news(id, position) && self.row.is_none() {
             self.work.is_absent = true;
         } else if self.is_news(id, position) {
@@ -289,7 +261,9 @@ impl Order {
             Decline::Overtaken
                 if self.traded.filled(self.wanted.order.side) > self.work.filled_at_signing =>
             {
-                self.work.cools_until = now;
+                // A copy of the old ticket would contest the id until the log has judged that too.
+                self.work.cools_until =
+                    self.work.last_copied.map_or(now, |it| now.max(it + COOLING));
             }
             Decline::NoSuchNote
             | Decline::Overtaken
@@ -370,16 +344,6 @@ impl Order {
         self.is_cancelled = true;
     }
 
-    /// Its row has ended for lack of fees, and what is left is to be signed as a row that pays them.
-    pub fn go_on_paying(&mut self) {
-        self.work.earlier_cause = self.end.and_then(|end| end.cause);
-        self.leave_row();
-        self.wanted.stop = None;
-        self.work.pays = true;
-        self.work.replacing = None;
-        self.work.is_absent = false;
-    }
-
     /// Its row has run out, and what its setting still wants is to be signed as a new one.
     pub fn go_on_quoting(&mut self) {
         self.leave_row();
@@ -407,7 +371,7 @@ impl Order {
         id == self.log_id() && self.end.is_none() && position >= self.seen
     }
 
-    fn leave_row(&mut self) {
+    pub(super) fn leave_row(&mut self) {
         self.generation += 1;
         self.row = None;
         self.end = None;

@@ -31,6 +31,8 @@ pub(crate) struct Work {
     pub first_nonce: u16,
     pub signings: u16,
     pub last_signed: Duration,
+    /// When it last sent a ticket for a second time.
+    pub last_copied: Option<Duration>,
     /// When its call arrived, and when the desk stops trying to place it.
     pub arrived: Duration,
     pub gives_up: Duration,
@@ -38,14 +40,14 @@ pub(crate) struct Work {
     pub crowd: usize,
     /// It signs nothing before this, and keeps the notes that it last tried.
     pub cools_until: Duration,
-    /// Its stop has been triggered, so it enters although no call waits for it.
+    /// This start signs the rest of a triggered stop, although no call waits for it.
     pub enters_by_stop: bool,
     /// Whether it is signed to take, and so to pay fees.
     pub pays: bool,
     /// When the desk first heard of its row.
     pub row_heard: Duration,
-    /// From then on it counts as resting, even if its exchange has not said so.
-    pub rests_at: Duration,
+    /// When the log last showed it that row.
+    pub row_shown: Duration,
     /// The exchange's word that this row rests after so many fills.
     pub rested: Option<(OrderId, u32)>,
     /// The exchange's word that this generation's row has had so many fills.
@@ -67,7 +69,7 @@ pub(crate) struct Work {
     pub earlier_cause: Option<Cause>,
     /// Why it will fail, unless the log knows its id.
     pub failure: Option<Failure>,
-    /// The log has said that it does not know its id, or need not be asked.
+    /// The log has said that it does not know its id, or the next one if its row has ended. Or it need not be asked.
     pub is_absent: bool,
     /// Another start has gone on with it on a note that may not lead to its earlier rows' fills.
     pub has_fills_elsewhere: bool,

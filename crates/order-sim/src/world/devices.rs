@@ -110,9 +110,10 @@ impl World {
     /// The same, and its links break, as a laptop's do.
     pub fn sleep(&mut self, device: Device, span: Duration) {
         self.pause(device, span);
-        let was_online = self.devices[device.0].is_online;
-        self.set_online(device, false);
-        self.after(span, Happening::Wake(device, was_online));
+        if self.devices[device.0].is_online {
+            self.set_online(device, false);
+            self.after(span, Happening::Wake(device));
+        }
     }
 
     /// How long its disk takes over a sync.

@@ -111,7 +111,7 @@ impl World {
         match happening {
             Happening::AtDesk(device, start, input) => self.at_desk(device, start, *input),
             Happening::Poll(device) => self.poll(device),
-            Happening::Wake(device, is_online) => self.set_online(device, is_online),
+            Happening::Wake(device) => self.set_online(device, true),
             Happening::Sync(device, start, number) => self.finish_sync(device, start, number),
             Happening::AtMember(stream, device, message) => self.at_member(stream, device, message),
             Happening::Follow(stream, member, news) => self.follow(stream, member, &news),

@@ -151,8 +151,8 @@ pub(super) enum Happening {
     /// It reaches this start of the device.
     AtDesk(Device, u64, Box<Input>),
     Poll(Device),
-    /// Its machine wakes, and is online or not.
-    Wake(Device, bool),
+    /// Its machine wakes, and its links come back.
+    Wake(Device),
     Sync(Device, u64, u64),
     AtMember(Stream, Device, ToExchange),
     /// An entry reaches this start of a member, with the answers that it is to pass on.

@@ -258,7 +258,8 @@ fn a_cancel_does_not_wait_with_the_settings_of_its_call() {
     world.set_sequencers_up(false);
     world.run(ms(6000));
     let mixed = set([("ask", None), ("bid", Some(quote(Buy, 1, 1900)))]);
-    assert!(world.ask(alice, "mixed", mixed).outcome == Outcome::Unknown);
+    let outcomes = parts(world.ask(alice, "mixed", mixed));
+    assert!(outcomes == [Outcome::Unknown, Outcome::Failed(Failure::Deadline)]);
     world.set_sequencers_up(true);
     world.run(ms(1000));
     assert_eq!(bought(&mut world, bob, "take", 1), 0);

@@ -91,3 +91,16 @@ fn a_desk_that_reads_old_news_sets_no_timer_early() {
     world.run(ms(600));
     assert_ne!(status(&world, alice, &order), Status::Open);
 }
+
+#[test]
+fn a_ladder_of_quotes_and_a_sale_beside_it_need_no_gateway() {
+    let (mut world, alice, bob) = scene();
+    place(&mut world, bob, "bid", limit(Buy, 1, 2000));
+    place(&mut world, alice, "ask", limit(Sell, 1, 2500));
+    world.set_gateways_up(false);
+    let rungs = (0..20).map(|at| (format!("ask {at}"), Some(quote(Sell, 1, 3000 + at))));
+    let ladder = world.call(alice, "ladder", Wish::Quotes(rungs.collect()));
+    world.run(ms(100));
+    assert_eq!(place(&mut world, alice, "sale", immediate(Sell, 1, 2000)).status, FILLED);
+    assert!(parts(world.wait(ladder)).iter().all(|part| done(part).status == Status::Open));
+}

@@ -16,8 +16,26 @@ export const host = {
 
 /** @param {string} text */
 export const log = (text) => console.error(text);
-export const steadyMs = () => performance.now();
 export const unixMs = () => Date.now();
+
+/** The two clocks tick apart by less than this, even in a browser that blurs them. */
+const SLEEP_MIN_MS = 250;
+let timeOfDayLead = Date.now() - performance.now();
+let sleptMs = 0;
+
+/**
+ * `performance.now()` stands still while most machines sleep, and the time of day does not. A step of
+ * that only makes the calls that wait lapse early.
+ */
+export function steadyMs() {
+  const [timeOfDay, steady] = [Date.now(), performance.now()];
+  const gain = timeOfDay - steady - timeOfDayLead;
+  if (Math.abs(gain) > SLEEP_MIN_MS) {
+    timeOfDayLead += gain;
+    sleptMs += Math.max(gain, 0);
+  }
+  return steady + sleptMs;
+}
 
 /**
  * The names of the wallet's files mean nothing to someone who cannot see them.

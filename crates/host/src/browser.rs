@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::OnceLock;
+use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use tokio::task::JoinHandle;
@@ -21,6 +22,12 @@ pub fn install_dialer(dialer: Dialer) {
 /// Connects to `address`, which is `HOST:PORT`.
 pub async fn connect(address: &str) -> io::Result<Box<dyn Socket>> {
     DIALER.get().ok_or(io::ErrorKind::Unsupported)?(address).await
+}
+
+/// The time since the first call. A worker's instants count a sleep already.
+pub fn uptime() -> Duration {
+    static FIRST: OnceLock<Instant> = OnceLock::new();
+    FIRST.get_or_init(Instant::now).elapsed()
 }
 
 /// Runs `work` as a task, which holds up all others.

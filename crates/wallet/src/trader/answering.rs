@@ -1,18 +1,20 @@
 //! Takes the events of the desk's thread, and answers the questions among them.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
-use veil_desk::{Briefing, Call, CallId, Failure, Input, Origin, Status, Wish};
+use veil_desk::{Briefing, Call, CallId, Failure, Input, Origin, Permit, Status, Wish};
 use veil_market::{Cause, ExchangeId, OrderId, Pair};
 
 use super::checking::Said;
 use super::engine::{Caller, DISK_PATIENCE, Engine};
 use super::error::TradeError;
 use super::messages::{Arrival, CallersFeed, Event, Present, Question, Replied, Reply};
+use super::ordering::random_name;
 use super::views::{Pulse, Reach};
 use super::workload::Workload;
 
@@ -85,6 +87,7 @@ impl Clerk {
         let mut taken = Vec::new();
         let mut said = Vec::new();
         loop {
+            self.engine.now();
             self.engine.exchanges.notice_silence();
             said.extend(std::iter::from_fn(|| heard.try_recv().ok()).take(BATCH));
             said.drain(..).for_each(|said| self.engine.exchanges.hear(said));
@@ -97,8 +100,7 @@ impl Clerk {
             if is_last {
                 return Ok(());
             }
-            let wake =
-                self.engine.desk.wake_at().saturating_sub(self.engine.time_at(Instant::now()));
+            let wake = self.engine.desk.wake_at().saturating_sub(self.engine.now());
             tokio::select! {
                 event = events.recv() => taken.push(event.unwrap_or(Event::Stop)),
                 event = heard.recv() => said.extend(event),
@@ -151,7 +153,7 @@ impl Clerk {
                 }
             }
             Event::PaymentsRead(time) => {
-                engine.handle(Input::PaymentsRead(Some(engine.time_at(time))))
+                engine.handle(Input::PaymentsRead(Some(engine.clock.at(time))))
             }
             Event::Stop => {}
         }
@@ -175,6 +177,7 @@ impl Clerk {
                 if let Some(trouble) = self.engine.disk_trouble(DISK_PATIENCE)
                     && !wish.only_ends()
                 {
+                    self.end_quotes_of(&wish, arrival, permit);
                     return drop(reply.send(Err(TradeError::Unsaved(trouble))));
                 }
                 self.calls += 1;
@@ -194,17 +197,14 @@ impl Clerk {
                     request_id,
                     first_sent,
                     is_new,
-                    arrived: self.engine.time_at(arrival.at),
+                    arrived: self.engine.clock.at(arrival.at),
                     patience: Some(
                         Duration::from_millis(patience_ms).saturating_sub(arrival.doubt),
                     ),
                     origin: self.origin_of(arrival),
                     wish,
                 };
-                return self.engine.handle(match permit {
-                    Some(permit) => Input::LimitedCall(call, permit),
-                    None => Input::Call(call),
-                });
+                return self.engine.take_call(call, permit);
             }
             Question::Confer { briefing, patience_ms } => {
                 if patience_ms > 0 {
@@ -237,6 +237,23 @@ impl Clerk {
         self.waiting.push(Waiting { awaited, since, deadline, reply });
     }
 
+    /// The owner has left the prices of the quotes that a `wish` names, even if it cannot be saved.
+    fn end_quotes_of(&mut self, wish: &Wish, arrival: Arrival, permit: Option<Arc<Permit>>) {
+        let Some(changes) = wish.changes() else { return };
+        self.calls += 1;
+        let call = Call {
+            id: CallId(self.calls),
+            request_id: random_name(),
+            first_sent: None,
+            is_new: true,
+            arrived: self.engine.clock.at(arrival.at),
+            patience: None,
+            origin: Origin::Here,
+            wish: Wish::Quotes(changes.iter().map(|(name, _)| (name.clone(), None)).collect()),
+        };
+        self.engine.take_call(call, permit);
+    }
+
     /// Whether a read about this `order`, or about all, goes by what the exchanges have pushed.
     fn relies_on_pushes(&self, order: Option<OrderId>) -> bool {
         let Engine { desk, reach, .. } = &self.engine;
@@ -251,11 +268,11 @@ impl Clerk {
         let is_guarded = self.is_guarded && arrival.feed == CallersFeed::Open;
         let known_since = if is_guarded { arrival.at } else { arrival.connected };
         if arrival.is_visit {
-            Origin::Elsewhere { given: self.engine.time_at(arrival.connected) }
+            Origin::Elsewhere { given: self.engine.clock.at(arrival.connected) }
         } else if arrival.feed == CallersFeed::Ended || self.last_lapse >= Some(known_since) {
             Origin::EndedSession
         } else if !arrival.doubt.is_zero() {
-            Origin::Queued { given: self.engine.time_at(arrival.at - arrival.doubt) }
+            Origin::Queued { given: self.engine.clock.at(arrival.at - arrival.doubt) }
         } else {
             Origin::Here
         }
@@ -289,7 +306,7 @@ impl Clerk {
                 if engine.exchanges.prices(exchange).is_some()
                     && (engine.desk.are_prices_delayed(exchange)
                         || (self.is_daemon && since.elapsed() < PUSH_DELAY_MAX))
-                    && !engine.desk.has_fresh_prices(exchange, pair, engine.time_at(since)) =>
+                    && !engine.desk.has_fresh_prices(exchange, pair, engine.clock.at(since)) =>
             {
                 engine.poll()?;
                 match is_late {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use tokio::sync::{Notify, broadcast, oneshot, watch};
 use veil_api::trading::Member;
 use veil_chain::FINALITY_DEPTH;
-use veil_desk::{CallId, Chain, Desk, Input, Output, Report};
+use veil_desk::{Call, CallId, Chain, Desk, Input, Output, Permit, Report};
 use veil_market::{Answer, ExchangeId, FromExchange, Listing, OrderId, SignedAnswer, Time};
 use veil_protocol::Height;
 
@@ -19,6 +19,7 @@ use super::listing::{Addresses, Kept};
 use super::messages::{Called, Replied, Reply};
 use super::records::Records;
 use super::views::{News, Order, Reach, RecordedFill, StandingQuote};
+use super::waking::DeskClock;
 use crate::Rollup;
 
 /// The outcome of a cancel waits this long for the disk.
@@ -30,8 +31,7 @@ const HEIGHT_SLACK: Duration = Duration::from_secs(10);
 
 pub(super) struct Engine {
     pub desk: Desk,
-    /// The desk's clock counts from here.
-    pub epoch: Instant,
+    pub clock: DeskClock,
     pub exchanges: Exchanges,
     pub gateways: Gateways,
     pub records: Records,
@@ -105,13 +105,15 @@ pub(super) fn chain_of(rollup: &Rollup, ago: Duration, listing: Option<&Listing>
 }
 
 impl Engine {
-    /// The desk's time at `instant`. A call can have arrived before the desk started.
-    pub fn time_at(&self, instant: Instant) -> Duration {
-        let later = Self::START + instant.saturating_duration_since(self.epoch);
-        later.saturating_sub(self.epoch.saturating_duration_since(instant))
+    /// The desk's time. What the exchanges said before a sleep is old after it.
+    pub fn now(&mut self) -> Duration {
+        let before = self.clock.slept();
+        let now = self.clock.now();
+        if self.clock.slept() > before {
+            self.exchanges.age_by(self.clock.slept() - before);
+        }
+        now
     }
-
-    pub const START: Duration = Duration::from_hours(1);
 
     pub fn handle(&mut self, input: Input) {
         match &input {
@@ -121,7 +123,15 @@ impl Engine {
             }
             _ => {}
         }
-        self.desk.handle(input, self.time_at(Instant::now()));
+        let now = self.now();
+        self.desk.handle(input, now);
+    }
+
+    pub fn take_call(&mut self, call: Call, permit: Option<Arc<Permit>>) {
+        self.handle(match permit {
+            Some(permit) => Input::LimitedCall(call, permit),
+            None => Input::Call(call),
+        });
     }
 
     /// Only the log's times tell whether an order that the desk never knew had ended before its cancel.
@@ -143,7 +153,8 @@ impl Engine {
     /// Fails if the desk has been denied a fact, as what it then does may repeat an order.
     pub fn poll(&mut self) -> Result<(), String> {
         loop {
-            let outputs = self.desk.poll(self.time_at(Instant::now()));
+            let now = self.now();
+            let outputs = self.desk.poll(now);
             let fault = self.records.archive.fault.lock().take();
             if let Some(fault) = fault.filter(|_| self.records.is_saved()) {
                 return Err(fault);

@@ -147,6 +147,16 @@ impl Exchanges {
         self.announce(stream.exchange, (leader == Some(stream) && !is_new_term).then_some(pairs));
     }
 
+    /// The machine has slept for this `span`, which its instants leave out.
+    pub fn age_by(&mut self, span: Duration) {
+        // Any longer silence has the same effect, and an instant cannot go back at will.
+        let span = span.min(2 * SILENCE);
+        let leads = self.lines.values_mut().filter_map(|line| line.lead.as_mut()?.heard.as_mut());
+        for heard in leads.chain([&mut self.last_event]) {
+            *heard = heard.checked_sub(span).unwrap_or(*heard);
+        }
+    }
+
     /// Gives up on the leaders that have fallen silent, until they speak again.
     pub fn notice_silence(&mut self) {
         for (stream, line) in &mut self.lines {

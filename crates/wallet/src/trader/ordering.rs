@@ -393,7 +393,7 @@ fn turned_away(summary: &Summary) -> Option<Cause> {
     (summary.traded.fills == 0 && !summary.has_stood && !ran_its_course).then_some(cause)
 }
 
-fn random_name() -> String {
+pub(super) fn random_name() -> String {
     format!("{:032x}", rand::random::<u128>())
 }
 

@@ -126,6 +126,10 @@ impl Desk {
             quote.was_answered_early |= quote.revision == revision;
             return;
         }
+        if is_its_row && result != Err(OffBook::NoSuchQuote) {
+            // An exchange says in no other way that a quote rests, and the desk would ask the log.
+            order.work.rested = Some((id, 0));
+        }
         // The answer to any later `Set` counts this setting's own fills too.
         if !quote.is_settled && is_its_row && quote.offered_in == Some(revision) {
             let earlier = order.work.filled_before.saturating_add(filled);
@@ -145,10 +149,6 @@ impl Desk {
         // The same `Set` is sent again to a leader that does not know the row, and may then stand.
         quote.is_off_book =
             sent.total == 0 || result.is_err_and(|reason| reason != OffBook::NoSuchQuote);
-        if result != Err(OffBook::NoSuchQuote) {
-            // An exchange says in no other way that a quote rests, and the desk would ask the log.
-            order.work.rested = Some((id, 0));
-        }
         let was_overtaken = sent.total < filled.saturating_add(quote.amount);
         match result {
             // The row has ended or has been replaced, or this leader has not heard of it yet.

@@ -11,3 +11,5 @@
 **Cost.** A replica that keeps such a copy through a resume, because it is down, halts that market again if it comes to lead.
 
 **Tests.** `future_rules_lift_halt.py` and `a_copy_from_the_future_gives_way_to_the_next_change_but_to_no_older_one`.
+
+**What failed.** The first fix compared the log's times with a clock's dates. After `set-date-back` the log is in a later cycle, so every copy seemed to be from the future, and going back to an old disk lifted a halt. A model that tested the fix found that. See `date_set_back_loses_halt.py` and `a_copy_of_a_later_cycle_is_not_from_the_future`.

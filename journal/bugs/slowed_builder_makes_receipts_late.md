@@ -16,6 +16,11 @@ One unit test expected a hang of 65 s to count as 1.1 s a batch, which was this 
 
 **Cost.** A builder that stalls for over a block under a heavy load now closes admission, where that took about six blocks at 5,000 trades a second. The model's healthy loads are refused no more than before.
 
+## Still open: small batches
+
+A model that tested the fix found that it misses a light load. A slow batch is counted as a full one, so one of 300 actions looks six times too quick. At 60 trades a second, 387 receipts were late, against 399 with 0.7.0. See `slowed_builder_small_batches.py`.
+Using the batch's own size has not been tried. It must not take one stall of a tiny batch for a slow builder.
+
 ## Still open: the provers
 
 Their pace comes only from finished proofs. At a fifth of their speed, receipts from three blocks on are in time in the model. At a twentieth a proof takes ten minutes, and trades are refused only once the oldest is 22 blocks old.

@@ -217,8 +217,8 @@ async fn ensure_ledger_has(ledger: &LedgerClient, path: &Path) -> anyhow::Result
     let height = header.height;
     ensure!(
         genesis != ledger.genesis().await? || ledger.header(height).await? == Some(header),
-        "it has final block {height}, which this ledger lacks, so it was left as it is; import it, \
-         or name a new file"
+        "it has final block {height}, which this ledger lacks, or its end is damaged, so it was left as \
+         it is; import it, or name a new file"
     );
     Ok(())
 }

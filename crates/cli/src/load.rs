@@ -39,6 +39,7 @@ pub struct Command {
     through: Through,
     /// Give up, and fail, when nothing has advanced for this long.
     #[arg(long, default_value_t = DEFAULT_PATIENCE.into())]
+    #[arg(value_parser = |text: &str| veil_wallet_api::times::duration(text).map(humantime::Duration::from))]
     patience: humantime::Duration,
     /// Fund the traders now, but trade no sooner than this time in UTC, such as 2027-01-31T14:30:00Z.
     #[arg(long, value_name = "TIME")]

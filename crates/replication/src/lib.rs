@@ -107,7 +107,7 @@ pub use removal::{Remainder, check_removal, remove_members};
 pub use replica::Replica;
 pub use snapshot::SPARE_SUFFIX;
 pub use snapshot::receive::arriving_files;
-pub use status::{Leadership, Status, status_of};
+pub use status::{Leadership, Recency, Status, recency_of, status_of};
 
 /// The largest command.
 pub const COMMAND_BYTES_MAX: usize = 16 << 20;

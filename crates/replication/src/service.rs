@@ -21,6 +21,7 @@ use crate::roster::Caller;
 use crate::snapshot::Manifest;
 use crate::snapshot::inspection::check_received;
 use crate::snapshot::receive::Transfer;
+use crate::status::Recency;
 use crate::types::{Ballot, Incarnation};
 use crate::wire::proto::replication_server::{Replication, ReplicationServer};
 use crate::wire::{
@@ -135,6 +136,12 @@ impl Replication for Service {
     async fn status(&self, request: Request<Frame>) -> Answer {
         veil_rpc::require_role(&request, &[veil_rpc::Role::Admin, veil_rpc::Role::Gateway])?;
         answer(&self.node.status())
+    }
+
+    async fn recency(&self, request: Request<Frame>) -> Answer {
+        veil_rpc::require_role(&request, &[veil_rpc::Role::Admin])?;
+        let report = self.node.report();
+        answer(&Recency { era: report.era, term: report.last.term })
     }
 
     async fn trust_disk(&self, request: Request<Frame>) -> Answer {

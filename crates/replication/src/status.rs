@@ -58,6 +58,15 @@ pub struct Status {
     pub snapshot_index: u64,
 }
 
+/// What outranks the length of a log. One that a rebuild or a recovery has given up can be longer than its successor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Recency {
+    /// See [`crate::StateMachine::era`].
+    pub era: u64,
+    /// That of its last entry.
+    pub term: u64,
+}
+
 impl Status {
     /// Whether the replica votes and keeps up now, which is what its `/ready` says.
     pub fn is_ready(&self) -> bool {
@@ -101,8 +110,19 @@ impl Status {
 
 /// Asks the replica at `url` for its status, and gives up after a second.
 pub async fn status_of(url: &NodeUrl, admin: &Identity) -> Result<Status, tonic::Status> {
-    let mut client = admin_client(url, admin)?;
-    let reply = tokio::time::timeout(STATUS_TIMEOUT, client.status(Frame::of(&()))).await;
+    answer_of(url, admin_client(url, admin)?.status(Frame::of(&()))).await
+}
+
+/// The same for the [`Recency`] of its log. Release 0.7.0 does not have this call.
+pub async fn recency_of(url: &NodeUrl, admin: &Identity) -> Result<Recency, tonic::Status> {
+    answer_of(url, admin_client(url, admin)?.recency(Frame::of(&()))).await
+}
+
+async fn answer_of<T: BorshDeserialize>(
+    url: &NodeUrl,
+    call: impl Future<Output = Result<tonic::Response<Frame>, tonic::Status>>,
+) -> Result<T, tonic::Status> {
+    let reply = tokio::time::timeout(STATUS_TIMEOUT, call).await;
     let silent = |_| tonic::Status::deadline_exceeded(format!("{url:?} did not answer in time"));
     reply.map_err(silent)??.get_ref().open()
 }

@@ -21,7 +21,7 @@ impl SavedRules {
     /// A date in the future is that of a wrong clock, and does not show which rules are later. Such a copy then
     /// only fills a log that has none, or halts a market.
     pub(crate) fn lacking(&self, logged_at: Time, now: Time) -> impl Iterator<Item = &Rules> {
-        let is_dated = self.set_at <= now || logged_at == Time::default();
+        let is_dated = self.set_at.date() <= now || logged_at == Time::default();
         let is_later = self.set_at > logged_at;
         self.markets.iter().filter(move |rules| is_later && (is_dated || rules.halted))
     }
@@ -42,7 +42,8 @@ impl CopyDates {
 
     /// Whether the log's rules of `logged_at` are later than the copy.
     pub fn is_outdated(&mut self, logged_at: Time, now: Time) -> bool {
-        self.made_by = self.made_by.min(now);
+        // A clock shows only a date, and the log may be in a later cycle.
+        self.made_by = self.made_by.min(now.in_cycle(self.made_by.cycle()));
         logged_at > self.made_by && logged_at != self.written
     }
 
@@ -113,6 +114,14 @@ impl RulesFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_copy_of_a_later_cycle_is_not_from_the_future() {
+        let mut dates = CopyDates::new(Time(90).in_cycle(1));
+        assert!(!dates.is_outdated(Time(80).in_cycle(1), Time(100)));
+        assert!(!dates.is_outdated(Time(900), Time(100)));
+        assert!(dates.is_outdated(Time(95).in_cycle(1), Time(100)));
+    }
 
     #[test]
     fn a_copy_from_the_future_gives_way_to_the_next_change_but_to_no_older_one() {

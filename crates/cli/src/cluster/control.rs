@@ -1,6 +1,6 @@
 //! How a node is restarted: as a process of this machine, or by a command of the operator's.
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::path::Path;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
@@ -79,14 +79,10 @@ impl Control<'_> {
                 let since = Instant::now();
                 loop {
                     match process_of(node).await {
-                        Ok(process) if Some(process) != old => return Ok(()),
-                        Ok(process) => ensure!(
+                        Ok(process) if Some(&process) != old.as_ref() => return Ok(()),
+                        Ok(_) => ensure!(
                             since.elapsed() < STOP_PATIENCE,
-                            "the command succeeded, but {name} still runs {}",
-                            match process {
-                                Process::Unnamed => "release 0.6.0",
-                                Process::StartedAt(_) => "its old process",
-                            }
+                            "the command succeeded, but {name} still runs its old process"
                         ),
                         Err(error) => ensure!(
                             since.elapsed() < START_PATIENCE,
@@ -100,19 +96,11 @@ impl Control<'_> {
     }
 }
 
-/// What tells one process of a node from the next.
-#[derive(Clone, Copy, PartialEq)]
-enum Process {
-    /// Release 0.6.0 does not say when it started.
-    Unnamed,
-    StartedAt(u64),
-}
-
-async fn process_of(node: &Node) -> io::Result<Process> {
-    match veil_monitor::run_at(&node.monitor).await {
-        Err(error) if error.kind() == ErrorKind::Unsupported => Ok(Process::Unnamed),
-        run => Ok(Process::StartedAt(run?.started_ms)),
-    }
+/// What tells one process of a node from the next. Every release has this metric.
+async fn process_of(node: &Node) -> io::Result<String> {
+    let metrics = veil_monitor::fetch(&node.monitor, "/metrics", None).await?.text;
+    let started = metrics.lines().find(|line| line.starts_with("veil_start_time_seconds"));
+    started.map(str::to_owned).ok_or_else(|| io::Error::other("it does not say when it started"))
 }
 
 /// A host has been parsed, and so has nothing that a shell would act on. A name may have been edited.

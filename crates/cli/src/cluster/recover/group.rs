@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use futures::future::join_all;
 use tonic::Code;
-use veil_replication::status_of;
+use veil_replication::{recency_of, status_of};
 use veil_rpc::{NodeUrl, Role};
 
 use super::survey::{Member, Step, Survey};
@@ -100,15 +100,18 @@ impl Group<'_> {
         let (cluster, role, admin) = (self.cluster, self.role, self.cluster.admin_identity());
         let ask = async |node| {
             let url = url_of(node)?;
-            anyhow::Ok((node, url.address(), status_of(url, &admin).await.ok()))
+            let (status, recency) = tokio::join!(status_of(url, &admin), recency_of(url, &admin));
+            let is_silent = recency.as_ref().is_err_and(|it| it.code() != Code::Unimplemented);
+            anyhow::Ok((node, url.address(), status.ok().filter(|_| !is_silent), recency.ok()))
         };
         let answers = join_all(cluster.with_role(role).map(ask)).await;
         let noted = Survivors::read(&self.survivors_path())?;
         let (mut survivors, mut members) = (noted.clone(), Vec::new());
         for answer in answers {
-            let (Node { name, .. }, address, status) = answer?;
+            let (Node { name, .. }, address, status, recency) = answer?;
             let is_unfit = unfit.contains(name);
-            let mut member = Member { name: name.clone(), status, is_survivor: false, is_unfit };
+            let mut member =
+                Member { name: name.clone(), status, recency, is_survivor: false, is_unfit };
             let has_data = member.status.as_ref().map(|_| member.has_data());
             member.is_survivor = survivors.hear(address, has_data);
             members.push(member);

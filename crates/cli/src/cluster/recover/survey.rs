@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use veil_replication::Status;
+use veil_replication::{Recency, Status};
 use veil_rpc::Role;
 
 pub(super) struct Survey {
@@ -16,6 +16,8 @@ pub(super) struct Member {
     pub name: String,
     /// `None` if it does not answer.
     pub status: Option<Status>,
+    /// `None` also if its release does not say.
+    pub recency: Option<Recency>,
     /// Whether it had data when it last answered a recovery. Its silence then gives up nothing.
     pub is_survivor: bool,
     /// Whether it has refused to be trusted, as a damaged one does.
@@ -90,10 +92,11 @@ impl Survey {
                 silent => Step::Start(silent),
             };
         }
-        // The members that are filled next may not hear of any longer log than the trusted one.
+        // The members that are filled next may not hear of any later log than the trusted one.
         let fit = self.answers().filter(|(member, _)| member.has_data() && !member.is_unfit);
-        match fit.max_by_key(|(_, status)| status.last_index) {
-            Some((longest, _)) => Step::Trust(longest.name.clone()),
+        let all_say = self.answers().all(|(member, _)| member.recency.is_some());
+        match fit.max_by_key(|(it, status)| (it.recency.filter(|_| all_say), status.last_index)) {
+            Some((latest, _)) => Step::Trust(latest.name.clone()),
             None => Step::Wait(format!("no {role} replica that answers has whole data")),
         }
     }

@@ -89,7 +89,7 @@ impl World {
                 snapshot_index: 0,
             });
             let is_survivor = self.survivors.hear(&name, replica.is_up.then_some(replica.log > 0));
-            members.push(Member { name, status, is_survivor, is_unfit: false });
+            members.push(Member { name, status, recency: None, is_survivor, is_unfit: false });
         }
         Survey { role: self.role, members, client: None }
     }

@@ -26,6 +26,7 @@ pub(crate) type Raft = openraft::Raft<Types, Applier>;
 pub(crate) type RaftSnapshot = SnapshotOf<Types, Arc<Snapshot>>;
 
 pub(crate) struct Applier {
+    member: usize,
     machine: MachineThread,
     log: Log,
     memo: Arc<Memo>,
@@ -41,6 +42,7 @@ pub(crate) struct Applier {
 impl Applier {
     /// The machine must have been restored from the current snapshot.
     pub fn new(
+        member: usize,
         disk: &Disk,
         memo: Arc<Memo>,
         growth: Arc<Growth>,
@@ -49,6 +51,7 @@ impl Applier {
         let applied = disk.snapshots.last();
         applied_index.store(applied.map_or(0, |it| it.index), Relaxed);
         Ok(Self {
+            member,
             machine: disk.machine.clone(),
             log: disk.log()?,
             memo,
@@ -104,6 +107,10 @@ impl RaftStateMachine<Types> for Applier {
         let mut proposers = stubs.into_iter().map(|(_, proposer)| proposer);
         let mut run = self.log.read(first..end, READ_BYTES).await?;
         while let Some(&(last, _)) = run.last() {
+            // The followers can commit without their leader, whose disk a recovery counts on.
+            if last.leader == self.member {
+                self.log.until_synced(last.index).await?;
+            }
             self.memo.note_applied(last)?;
             let changes = run.iter().filter_map(|(at, payload)| Some((*at, payload.membership()?)));
             self.lineup = changes.fold(self.lineup, Lineup::after);

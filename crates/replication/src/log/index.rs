@@ -149,6 +149,11 @@ impl Index {
         (start - first) as usize..(indexes.end.clamp(start, next) - first) as usize
     }
 
+    /// Where the entry `index` ends, or 0 if it is not kept.
+    pub fn end_of(&self, index: u64) -> u64 {
+        self.places.range(self.kept(index..index + 1)).next().map_or(0, |place| place.end)
+    }
+
     /// The bytes of log that `indexes` span.
     pub fn bytes_of(&self, indexes: Range<u64>) -> u64 {
         let kept = self.kept(indexes);

@@ -21,12 +21,12 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::Acquire, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use tokio::sync::{mpsc::UnboundedSender, oneshot};
+use tokio::sync::{mpsc::UnboundedSender, oneshot, watch};
 use veil_disk::durable::at;
 use veil_disk::uncached;
 use veil_host::Thread;
@@ -36,7 +36,7 @@ pub(crate) use self::index::Extent;
 use self::index::{Index, Span};
 use self::recovery::recover;
 use self::ring::BLOCK_BYTES;
-use self::writer::{OnSynced, Step, Writer};
+use self::writer::{OnSynced, Step, Synced, Writer};
 use crate::error::damage;
 use crate::files::blocking;
 use crate::membership::Membership;
@@ -62,7 +62,7 @@ struct Shared {
     dir: PathBuf,
     file_bytes: u64,
     state: Mutex<State>,
-    synced: Arc<AtomicU64>,
+    synced: watch::Receiver<Synced>,
     append_bytes: AtomicU64,
     memo: OnceLock<Arc<Memo>>,
 }
@@ -82,8 +82,8 @@ impl Log {
     pub fn open(dir: &Path, file_bytes: u64, timer: Timer) -> io::Result<Self> {
         let ring_blocks = (file_bytes as usize / RINGS_IN_FILE / BLOCK_BYTES).max(RING_BLOCKS_MIN);
         let (index, store) = recover(dir, ring_blocks)?;
-        let synced = Arc::new(AtomicU64::new(index.end()));
-        let writer = Writer { store, synced: synced.clone(), timer };
+        let (report, synced) = watch::channel(Synced { end: index.end(), failure: None });
+        let writer = Writer { store, synced: report, timer };
         let state =
             Mutex::new(State { index, is_file_closed: false, writer: Some(writer.start()?) });
         Ok(Self(Arc::new(Shared {
@@ -133,7 +133,15 @@ impl Log {
 
     /// The offsets that the disk has yet to sync.
     pub fn unsynced(&self) -> Range<u64> {
-        self.0.synced.load(Acquire)..self.0.state.lock().index.end()
+        let start = self.0.synced.borrow().end;
+        start..self.0.state.lock().index.end()
+    }
+
+    /// Returns once the entry `index` is synced. It asks for no sync of its own.
+    pub async fn until_synced(&self, index: u64) -> io::Result<()> {
+        let (end, mut synced) = (self.0.state.lock().index.end_of(index), self.0.synced.clone());
+        let reached = synced.wait_for(|it| it.end >= end || it.failure.is_some()).await;
+        reached.map_err(|_| closed())?.failure.as_ref().map(writer::copy).map_or(Ok(()), Err)
     }
 
     /// The bytes of log that `indexes` span.
@@ -200,7 +208,7 @@ impl Log {
             steps.push(Step::Sync(Instant::now(), done));
         }
         let old = index.end().saturating_sub(CACHED_FILES * file_bytes);
-        index.uncache_before(old.min(synced.load(Acquire)));
+        index.uncache_before(old.min(synced.borrow().end));
         added.and(queue.send(steps).map_err(|_| closed()))
     }
 

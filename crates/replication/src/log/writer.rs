@@ -4,11 +4,10 @@
 
 use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Release};
 use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::watch;
 use veil_disk::{durable, uncached};
 use veil_host::Thread;
 use veil_rpc::release::{THIRD_LEVEL, format_level};
@@ -43,10 +42,16 @@ enum Chore {
     Delete(PathBuf),
 }
 
+/// How far the log is synced.
+pub(super) struct Synced {
+    pub end: u64,
+    /// Why it will get no further.
+    pub failure: Option<io::Error>,
+}
+
 pub(super) struct Writer {
     pub store: Store,
-    /// How far the log is synced.
-    pub synced: Arc<AtomicU64>,
+    pub synced: watch::Sender<Synced>,
     pub timer: Timer,
 }
 
@@ -93,7 +98,8 @@ impl Writer {
             outcome = outcome.and_then(|()| self.sync(&mut group));
             // A simulated disk takes its time here.
             tokio::task::yield_now().await;
-            self.synced.store(self.store.end(), Release);
+            let failure = outcome.as_ref().err().map(copy);
+            self.synced.send_replace(Synced { end: self.store.end(), failure });
             for (since, done) in group.waiting.drain(..) {
                 done(outcome.as_ref().map_err(copy).copied());
                 self.timer.record_since(since);
@@ -133,7 +139,7 @@ impl Writer {
     }
 }
 
-fn copy(error: &io::Error) -> io::Error {
+pub(super) fn copy(error: &io::Error) -> io::Error {
     io::Error::new(error.kind(), error.to_string())
 }
 

@@ -102,8 +102,8 @@ impl<'a> Join<'a> {
         // Before the first vote, or a power cut just after founding would look like lost disks.
         self.reach(floor.last).await?;
 
-        let applier =
-            Applier::new(disk, self.node.memo.clone(), growth.clone(), applied_index.clone())?;
+        let (memo, applied_index) = (self.node.memo.clone(), applied_index.clone());
+        let applier = Applier::new(config.member, disk, memo, growth.clone(), applied_index)?;
         let network = Network::new(self.node)?;
         let settings = Arc::new(config.for_raft().validate().map_err(Error::halted)?);
         let raft = Raft::new(config.member, settings, network, disk.log()?, applier).await;

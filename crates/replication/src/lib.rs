@@ -35,7 +35,7 @@
 //! | Snapshots | `growth` says when one is due, `compaction` takes it, and `snapshot` stores, sends and checks it, with the caller's `inspector` |
 //! | Rejoining | `rejoin` decides when a starting member may take part, and lists which evidence catches which loss |
 //! | Changing members | `removal` judges the operator's order, `roster` spreads the news, `resizing` makes the log follow it, and `membership` counts majorities |
-//! | Replacing a dead leader | `takeover` does so early, `silence` says how long to wait otherwise, and `election` when a vote counts |
+//! | Replacing a dead leader | `takeover` does so early, `silence` says how long to wait otherwise, `restraint` how long an election is left alone, and `election` when a vote counts |
 //! | Replacing a poor leader | `succession` hands over, on the evidence of `needs`, `fitness`, `standstill`, `port` and `knocking` |
 //! | Backups and imports | `image` copies a running group and plants the copy, and `amendment` changes a stopped member |
 
@@ -75,6 +75,7 @@ mod rejoin;
 mod removal;
 mod replica;
 mod resizing;
+mod restraint;
 mod roster;
 mod service;
 mod silence;

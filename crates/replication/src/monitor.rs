@@ -46,6 +46,7 @@ impl<'a> Monitor<'a> {
             self.judge_port();
             self.judge_headway(&metrics);
             self.size_appends()?;
+            self.judge_election(&metrics)?;
         }
     }
 
@@ -110,6 +111,14 @@ impl<'a> Monitor<'a> {
             let now = Leadership { leader, leading, ready: shown.ready || leading.is_some() };
             std::mem::replace(shown, now) != now
         });
+    }
+
+    fn judge_election(&self, metrics: &Metrics) -> Result<(), Error> {
+        let committed = metrics.cluster_committed.max(metrics.local_committed);
+        if committed.is_some_and(|last| last.leader_id == metrics.vote.leader_id) {
+            self.node.disk.log()?.restraint().note_success(metrics.vote.into());
+        }
+        Ok(())
     }
 
     /// An append is acknowledged only as a whole, and on a slow link the lease rests on those answers

@@ -26,6 +26,7 @@ use tonic::Status;
 use crate::applier::RaftSnapshot;
 use crate::election::{Election, Grant};
 use crate::fitness::Fitness;
+use crate::log::Log;
 use crate::node::Node;
 use crate::peers::{Client, Peer};
 use crate::silence::Silence;
@@ -50,6 +51,7 @@ pub(crate) struct Network {
     lineup: Arc<dyn Fn() -> Lineup + Send + Sync>,
     fitness: Arc<Mutex<Fitness>>,
     silence: Arc<Mutex<Silence>>,
+    log: Log,
 }
 
 impl Network {
@@ -63,6 +65,7 @@ impl Network {
             lineup: Arc::new(node.disk.lineup_reader()?),
             fitness: node.fitness.clone(),
             silence: node.silence.clone(),
+            log: node.disk.log()?,
         })
     }
 
@@ -152,8 +155,11 @@ impl NetVote<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> CallResult<VoteResponse<Types>> {
-        let (request, lease) = (wire::VoteRequest::new(request, true), self.network.tuning.lease);
-        if self.network.silence.lock().would_overtake(request.ballot.term, lease, Instant::now()) {
+        let Network { silence, log, tuning, .. } = &self.network;
+        let (request, now) = (wire::VoteRequest::new(request, true), Instant::now());
+        if silence.lock().would_overtake(request.ballot.term, tuning.lease, now)
+            || log.restraint().holds(tuning, now)
+        {
             return Err(unreachable(Status::unavailable("another election is under way")));
         }
         self.ask_for_vote(request).await

@@ -235,6 +235,11 @@ impl Replication for Service {
                 raft.vote(asked.into()).await
             }
         };
+        // This comes last, as the question may have waited for the sync of a vote.
+        let (log, tuning) = (self.node.disk.log()?, &self.node.config.tuning);
+        if asked.pre_vote && log.restraint().holds(tuning, Instant::now()) {
+            return Err(unavailable("another election is under way"));
+        }
         answer(&VoteReply::from(response.map_err(unavailable)?))
     }
 

@@ -25,7 +25,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{mpsc::UnboundedSender, oneshot, watch};
 use veil_disk::durable::at;
 use veil_disk::uncached;
@@ -41,6 +41,7 @@ use crate::error::damage;
 use crate::files::blocking;
 use crate::membership::Membership;
 use crate::rejoin::memo::Memo;
+use crate::restraint::Restraint;
 use crate::timing::Timer;
 use crate::types::{Ballot, Payload, Position};
 use crate::wire::APPEND_BYTES;
@@ -65,6 +66,7 @@ struct Shared {
     synced: watch::Receiver<Synced>,
     append_bytes: AtomicU64,
     memo: OnceLock<Arc<Memo>>,
+    restraint: Mutex<Restraint>,
 }
 
 struct State {
@@ -93,12 +95,18 @@ impl Log {
             synced,
             append_bytes: APPEND_BYTES_MIN.into(),
             memo: OnceLock::new(),
+            restraint: Mutex::default(),
         })))
     }
 
     /// Has each later sync noted in `memo` before anyone is told of it.
     pub fn note_syncs_in(&self, memo: Arc<Memo>) {
         self.0.memo.get_or_init(|| memo);
+    }
+
+    /// What follows from the votes that Raft has stored here.
+    pub fn restraint(&self) -> MutexGuard<'_, Restraint> {
+        self.0.restraint.lock()
     }
 
     /// Finishes what is queued and releases the files, whatever handles are left.
@@ -186,10 +194,11 @@ impl Log {
         let (queue, _) = writer.as_ref().ok_or_else(closed)?;
         let mut steps = Vec::new();
         let added = records.into_iter().try_for_each(|record| {
-            let is_erasing = std::mem::take(is_file_closed);
-            if is_erasing
-                || index.open_file().is_none_or(|start| index.end() - start >= *file_bytes)
-            {
+            // A new file takes several syncs, which no election should wait for.
+            let can_wait = !matches!(record, Record::Ballot(_));
+            let is_erasing = can_wait && std::mem::take(is_file_closed);
+            let is_full = |start| can_wait && index.end() - start >= *file_bytes;
+            if is_erasing || index.open_file().is_none_or(is_full) {
                 let checkpoint = index.checkpoint();
                 steps.push(Step::StartFile);
                 steps.extend(is_erasing.then_some(Step::DropCopies));

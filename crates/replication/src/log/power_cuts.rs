@@ -124,7 +124,8 @@ fn record(steps: &[Step]) -> (Vec<Moment>, Vec<usize>) {
 fn play(step: Step, number: u8, index: &mut Index, store: &mut Store) {
     let mut bytes = Vec::new();
     let record = match step {
-        Step::RenewRing => return store.renew_ring().unwrap(),
+        Step::RenewRing if store.has_ring() => return store.empty_ring().unwrap(),
+        Step::RenewRing => return store.start_ring().unwrap(),
         Step::StartFile => {
             index.start_file(index.end());
             return drop(store.start_file().unwrap());

@@ -4,6 +4,7 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use futures::{Stream, stream};
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
@@ -79,7 +80,10 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.save_ballot((*vote).into()).await
+        let (ballot, started) = ((*vote).into(), Instant::now());
+        self.save_ballot(ballot).await?;
+        self.restraint().note_vote(ballot, started.elapsed(), Instant::now());
+        Ok(())
     }
 
     async fn append<I>(&mut self, entries: I, synced: IOFlushed<Types>) -> io::Result<()>

@@ -55,10 +55,18 @@ impl Store {
         matches!(self.mark, Mark::Ring(_))
     }
 
-    /// Starts a ring that holds no copies, in place of the two marks or of the last ring.
-    pub fn renew_ring(&mut self) -> io::Result<()> {
+    /// Starts a ring in place of the two marks.
+    pub fn start_ring(&mut self) -> io::Result<()> {
         self.open.iter().try_for_each(|(_, file)| file.sync())?;
         self.mark = Mark::ring(&self.dir, self.ring_blocks, self.end)?;
+        Ok(())
+    }
+
+    /// Replaces the ring, if there is one, with one that holds no copies. A file must just have been started.
+    pub fn empty_ring(&mut self) -> io::Result<()> {
+        if let Mark::Ring(ring) = &mut self.mark {
+            *ring = Ring::create(self.dir.join(RING), self.ring_blocks, self.end)?;
+        }
         Ok(())
     }
 

@@ -121,8 +121,7 @@ impl Writer {
                 self.sync(group)?;
                 group.chores.extend(self.store.start_file()?.map(Chore::Uncache));
             }
-            Step::DropCopies if self.store.has_ring() => self.store.renew_ring()?,
-            Step::DropCopies => {}
+            Step::DropCopies => self.store.empty_ring()?,
             Step::Delete(start) => group.chores.push(Chore::Delete(self.store.path_of(start))),
             Step::Sync(since, done) => group.waiting.push((since, done)),
         }
@@ -131,7 +130,7 @@ impl Writer {
 
     fn sync(&mut self, Group { bytes, has_entry, .. }: &mut Group) -> io::Result<()> {
         if !self.store.has_ring() && format_level() >= THIRD_LEVEL {
-            self.store.renew_ring()?;
+            self.store.start_ring()?;
         }
         self.store.append(bytes, std::mem::take(has_entry))?;
         bytes.clear();

@@ -149,7 +149,9 @@ pub async fn run_with(
     let custody = Custody::new(&config.identity, &config.replication.members)?;
     let steady = SteadyClock::open(config.replication.memo_dir.as_deref(), &group, &dirs[1]);
     steady.report_to(&monitor);
-    let replica = Replica::start(config.replication, &config.identity, &group, machine).await?;
+    let reserve_bytes = room::reserve_bytes(&dirs[1], config.reserve_mib);
+    let replication = veil_replication::Config { reserve_bytes, ..config.replication };
+    let replica = Replica::start(replication, &config.identity, &group, machine).await?;
     replica.report_to(&monitor);
     monitor.ready_when(mover.health());
     let peers = peers::Peers::new(

@@ -104,21 +104,27 @@ impl Room {
         let reply = timeout(CHECK_INTERVAL, peer.get_room(RoomRequest {})).await;
         let reply = reply.ok()?.ok()?.into_inner();
         time.hear(member, reply.unix_ms);
-        Some(reply.reserve_percent)
+        // It is of no help yet, but the group may be waiting for it.
+        Some(reply.reserve_percent).filter(|left| !reply.is_behind || *left < TRADES_PERCENT)
+    }
+}
+
+/// What is to stay free on the disk of `dir`.
+pub fn reserve_bytes(dir: &Path, reserve_mib: Option<u64>) -> u64 {
+    match reserve_mib {
+        Some(mib) => mib.saturating_mul(1 << 20),
+        None => total_disk_bytes(dir).map_or(RESERVE_BYTES, |total| RESERVE_BYTES.min(total / 4)),
     }
 }
 
 /// Returns `None` if no reserve is to be kept.
 fn percent_left(dir: &Path, reserve_mib: Option<u64>) -> Option<u32> {
-    let reserve = match reserve_mib {
-        Some(mib) => mib.saturating_mul(1 << 20),
-        None => total_disk_bytes(dir).map_or(RESERVE_BYTES, |total| RESERVE_BYTES.min(total / 4)),
-    };
+    let reserve = reserve_bytes(dir, reserve_mib);
     let percent = least_free_disk_bytes(&[dir]).saturating_mul(100).checked_div(reserve)?;
     Some(percent.min(TRADES_PERCENT.into()) as u32)
 }
 
-/// What the leader and the best majority of the members that answer all have. A minority that
+/// What the leader and the best majority of the working members all have. A minority that
 /// fills up stops by itself, and the ledger goes on without it.
 fn of_group(members: Vec<Option<u32>>, leader: Option<usize>) -> u32 {
     let mut answers: Vec<_> = members.iter().flatten().copied().collect();

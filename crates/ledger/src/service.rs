@@ -136,7 +136,8 @@ impl ledger_server::Ledger for Service {
     async fn get_room(&self, request: Request<proto::RoomRequest>) -> Reply<proto::RoomReply> {
         self.meter.charge(&request, 0)?;
         let (reserve_percent, unix_ms) = (self.room.own_percent(), self.peers.time.own_unix_ms());
-        Ok(Response::new(proto::RoomReply { reserve_percent, unix_ms }))
+        let is_behind = !self.replica.status().is_ready();
+        Ok(Response::new(proto::RoomReply { reserve_percent, unix_ms, is_behind }))
     }
 
     async fn get_latest_headers(

@@ -46,6 +46,9 @@ pub struct Config {
     /// are all empty or unmounted waits for the operator. Without, it takes itself for new.
     #[serde(skip)]
     pub founded_mark: Option<PathBuf>,
+    /// What the node keeps free on its disk by refusing work. The log is kept shorter as the disk nears that.
+    #[serde(skip)]
+    pub reserve_bytes: u64,
     /// Cancelled once the group has taken this member in, and it has caught up.
     #[serde(skip)]
     pub caught_up: CancellationToken,
@@ -108,6 +111,7 @@ impl Config {
             stages: Vec::new(),
             roster_copy: None,
             founded_mark: None,
+            reserve_bytes: 0,
             member,
             former_trust_disk,
             tuning,

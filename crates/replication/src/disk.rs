@@ -16,6 +16,7 @@ use crate::machine_thread::MachineThread;
 use crate::membership::{Membership, Seats};
 use crate::rejoin::era::{Era, Origin};
 use crate::rejoin::survey::{Condition, next_reign, reign_of};
+use crate::room::Room;
 use crate::snapshot::{Manifest, Snapshots};
 use crate::timing::Timers;
 use crate::types::{Ballot, Lineup, Payload, Position};
@@ -158,7 +159,9 @@ impl Disk {
                     log.display()
                 )));
             }
-            snapshots.load(founding)
+            snapshots.load(founding)?;
+            // Opening the log takes room, which half a snapshot may hold.
+            snapshots.current().map_or(Ok(()), |_| snapshots.sweep())
         })
         .await
     }
@@ -347,9 +350,23 @@ impl Disk {
         self.log()?.append_synced(vec![(at, Membership::of(voters).into())]).await
     }
 
-    pub async fn free_bytes(&self) -> io::Result<u64> {
-        let dir = self.dir.clone();
-        blocking(move || veil_disk::free_disk_bytes(&dir)).await
+    /// Asks the disk. The machine has `applied` the log up to that entry.
+    pub async fn room(&self, applied: u64, reserve: u64) -> io::Result<Room> {
+        let (dir, snapshots, log) = (self.dir.clone(), self.snapshots.clone(), self.log()?);
+        blocking(move || {
+            let covered = snapshots.last().map_or(0, |last| last.index);
+            // A lack of file descriptors must not stop the member.
+            let has_second = || snapshots.others().is_ok_and(|dirs| !dirs.is_empty());
+            let had_second = has_second();
+            Ok(Room {
+                free: veil_disk::least_free_disk_bytes(&[dir]),
+                reserve,
+                snapshot: snapshots.written_bytes(),
+                uncovered: log.bytes_of(covered + 1..applied + 1),
+                has_second: had_second || has_second(),
+            })
+        })
+        .await
     }
 
     /// Lets another process open the directory. The machine must have stopped.

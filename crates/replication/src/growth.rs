@@ -35,7 +35,7 @@ impl Growth {
     }
 
     pub fn add(&self, bytes: u64) {
-        let snapshot_mib = self.snapshot_mib().max(USUAL_SNAPSHOT_MIB);
+        let snapshot_mib = self.snapshot_mib.load(Relaxed).max(USUAL_SNAPSHOT_MIB);
         self.applied.fetch_add(bytes * USUAL_SNAPSHOT_MIB / snapshot_mib, Relaxed);
         if self.snapshot_is_due() {
             self.due.notify_one();
@@ -49,10 +49,6 @@ impl Growth {
 
     pub fn note_snapshot(&self, written_bytes: u64) {
         self.snapshot_mib.store(written_bytes >> 20, Relaxed);
-    }
-
-    pub fn snapshot_mib(&self) -> u64 {
-        self.snapshot_mib.load(Relaxed)
     }
 
     pub fn request_snapshot(&self) {

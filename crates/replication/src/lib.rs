@@ -32,7 +32,7 @@
 //! | The way of a command | `proposal` queues it, `log` stores it, `append` sends it to followers, and `applier` hands it to `machine_thread` |
 //! | Calls between members | `peers` connects, `network` calls, `service` answers, and `wire` and `types` encode |
 //! | The data directory | `directory_lock` locks it, and `disk` judges it. `record`, `files` and `old_keys` look after its files |
-//! | Snapshots | `growth` says when one is due, `compaction` takes it, and `snapshot` stores, sends and checks it, with the caller's `inspector` |
+//! | Snapshots | `growth` says when one is due, `room` whether it fits, `compaction` takes it, and `snapshot` stores, sends and checks it, with the caller's `inspector` |
 //! | Rejoining | `rejoin` decides when a starting member may take part, and lists which evidence catches which loss |
 //! | Changing members | `removal` judges the operator's order, `roster` spreads the news, `resizing` makes the log follow it, and `membership` counts majorities |
 //! | Replacing a dead leader | `takeover` does so early, `silence` says how long to wait otherwise, `restraint` how long an election is left alone, and `election` when a vote counts |
@@ -76,6 +76,7 @@ mod removal;
 mod replica;
 mod resizing;
 mod restraint;
+mod room;
 mod roster;
 mod service;
 mod silence;

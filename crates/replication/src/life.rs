@@ -126,6 +126,7 @@ impl Life {
             leadership: Default::default(),
             applied_index: Default::default(),
             growth: Arc::new(Growth::new(self.config.snapshot_interval())),
+            room: Default::default(),
             fitness: Default::default(),
             silence: Default::default(),
             append_call_ended: Default::default(),

@@ -22,6 +22,7 @@ use crate::proposal::Proposer;
 use crate::rejoin::memo::Memo;
 use crate::rejoin::recollection::Recollection;
 use crate::rejoin::survey::{Condition, Report};
+use crate::room::Room;
 use crate::roster::Roster;
 use crate::silence::Silence;
 use crate::snapshot::receive::Transfer;
@@ -71,6 +72,8 @@ pub(crate) struct Node {
     /// Raft learns it only at the end of each run of entries, which may be long.
     pub applied_index: Arc<AtomicU64>,
     pub growth: Arc<Growth>,
+    /// As it was last measured.
+    pub room: Mutex<Room>,
     pub fitness: Arc<Mutex<Fitness>>,
     pub silence: Arc<Mutex<Silence>>,
     pub append_call_ended: Notify,

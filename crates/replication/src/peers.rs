@@ -12,7 +12,6 @@ use tonic::service::interceptor::InterceptedService;
 use tonic::{Response, Status, transport::Channel};
 use veil_rpc::{Identity, Route};
 
-use crate::Config;
 use crate::rejoin::memo::Memo;
 use crate::rejoin::recollection::Recollection;
 use crate::rejoin::survey::{ANSWER_TIMEOUT, Report};
@@ -21,6 +20,7 @@ use crate::roster::{Roster, SETTLING_TIME, Stamp};
 use crate::types::Incarnation;
 use crate::wire::proto::replication_client::ReplicationClient;
 use crate::wire::{Frame, SurveyReply, SurveyRequest};
+use crate::{Config, Lacks};
 
 /// Enough for several moves in a row to settle.
 const WITHHELD_REPORTS_MAX: usize = 40;
@@ -44,6 +44,8 @@ pub(crate) struct Peer {
     pub testimony: Mutex<Testimony>,
     /// As of its last answer to a survey.
     pub recollection: Mutex<Recollection>,
+    /// As of its last report.
+    pub lacks: Mutex<Lacks>,
     roster: Arc<Roster>,
     memo: Arc<Memo>,
     hedge_after: Duration,
@@ -72,6 +74,7 @@ pub(crate) fn connect(
             member,
             testimony: Mutex::default(),
             recollection: Mutex::default(),
+            lacks: Mutex::default(),
             roster: roster.clone(),
             memo: memo.clone(),
             hedge_after: config.tuning.lease / 4,
@@ -170,6 +173,7 @@ impl Peer {
         self.roster.learn(roster).await?;
         self.memo.note_milestone(milestone);
         *self.recollection.lock() = recollection;
+        report.inspect(|report| *self.lacks.lock() = report.lacks);
         let report = report.filter(|_| self.roster.is_settled());
         self.hear(introduction.filter(|_| report.is_some()))?;
         Ok((report, parted))

@@ -116,18 +116,22 @@ impl<O: Send + Sync + 'static> Replica<O> {
         self.shared.node.set_lacking(need, is_lacking);
     }
 
-    /// Whether every majority includes a follower that says that it lacks `need`. No hand-over
-    /// cures that. False on a member that does not lead.
+    /// Whether some follower lacks `need`, and the working ones that do not are too few for a majority. No
+    /// hand-over cures that. One that is silent or behind is not working. False on a member that does not lead.
     pub async fn most_followers_lack(&self, need: Need) -> bool {
         let node = &self.shared.node;
-        let leads = node.leadership.borrow().leading.is_some();
-        let asked = self.others().into_iter().filter(|_| leads).map(async |member| {
+        if node.leadership.borrow().leading.is_none() {
+            return false;
+        }
+        let asked = self.others().into_iter().map(async |member| {
             let report = timeout(PROBE_INTERVAL, node.peers[member].report()).await;
-            matches!(report, Ok(Ok(report)) if report.lacks.contains(need)).then_some(member)
+            matches!(report, Ok(Ok(it)) if it.is_ready && !it.lacks.contains(need))
+                .then_some(member)
         });
-        let lacking = Seats::from_iter(join_all(asked).await.into_iter().flatten());
-        let voters = node.membership();
-        !voters.is_quorum(voters.all_voters() - lacking)
+        let well = Seats::from_iter(join_all(asked).await.into_iter().flatten());
+        // One that has fallen silent is taken to lack what it did.
+        self.others().into_iter().any(|member| node.peers[member].lacks.lock().contains(need))
+            && !node.membership().is_quorum(well | Seats::only(node.config.member))
     }
 
     /// Keeps trying a link with `answers`, and lacks `need` while that has long been false or silent.
@@ -177,9 +181,10 @@ impl<O: Send + Sync + 'static> Replica<O> {
         self.shared.node.growth.intervals()
     }
 
-    /// What the last snapshot since the start wrote. The next is written before that one is deleted.
+    /// What the next snapshot needs beside the [reserve](Config::reserve_bytes), as it is written before
+    /// the last one is deleted. A member that has no room for it takes none.
     pub fn snapshot_mib(&self) -> u64 {
-        self.shared.node.growth.snapshot_mib()
+        self.shared.node.room.lock().beyond_reserve() >> 20
     }
 
     /// The seats of the voters, which need not include this member.

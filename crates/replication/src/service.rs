@@ -228,7 +228,8 @@ impl Replication for Service {
         if asked.pre_vote && takeover::is_loyal(&self.node, raft) {
             return Err(unavailable("this member still hears from its leader"));
         }
-        let response = match asked.pre_vote {
+        let is_pre_vote = asked.pre_vote;
+        let response = match is_pre_vote {
             true => raft.pre_vote(asked.into()).await,
             false => {
                 self.node.silence.lock().asked_to_vote = Some((asked.ballot.term, Instant::now()));
@@ -237,7 +238,7 @@ impl Replication for Service {
         };
         // This comes last, as the question may have waited for the sync of a vote.
         let (log, tuning) = (self.node.disk.log()?, &self.node.config.tuning);
-        if asked.pre_vote && log.restraint().holds(tuning, Instant::now()) {
+        if is_pre_vote && log.restraint().holds(tuning, Instant::now()) {
             return Err(unavailable("another election is under way"));
         }
         answer(&VoteReply::from(response.map_err(unavailable)?))

@@ -74,7 +74,7 @@ impl Resources {
     /// A shortage first makes the replica unfit to lead, and closes admission only one check later.
     /// So no action is refused for it while another replica can take over.
     ///
-    /// It also closes while most followers are short, as the group would stop when they run out.
+    /// It also closes while the majority depends on a follower that is short, as the group would stop when that runs out.
     pub async fn watch(self, replica: Replica<()>, refuse: watch::Sender<bool>) -> Infallible {
         let mut were_short = false;
         let mut was_short = *refuse.borrow();
@@ -93,7 +93,7 @@ impl Resources {
             let (are_short, ()) =
                 tokio::join!(replica.most_followers_lack(Need::Room), sleep(CHECK_INTERVAL));
             if are_short && !were_short {
-                tracing::warn!("most followers are short of disk or memory; their logs say which");
+                tracing::warn!("most followers are down, or short of disk or memory; their logs say which");
             }
             were_short = are_short;
         }

@@ -124,8 +124,9 @@ pub async fn start(
     };
     durable::create_dir(&machine.nullifiers.dir)?;
     let group = format!("chain {}", genesis_rules.chain);
-    let replica =
-        Replica::start(config.replication.clone(), &config.identity, &group, machine).await?;
+    let reserve_bytes = config.reserves.disk_mib.saturating_mul(1 << 20);
+    let replication = veil_replication::Config { reserve_bytes, ..config.replication.clone() };
+    let replica = Replica::start(replication, &config.identity, &group, machine).await?;
 
     let disks = DiskWatch::start([config.data_dir.clone(), config.nullifier_location().cache_dir]);
     let resources = Resources {

@@ -5,6 +5,8 @@ use std::time::Instant;
 
 use veil_api::orders::FromLog;
 use veil_market::{Answer, Entry, Event, Fault, MemberId, REQUEST_IDS_MAX, Time, ToExchange};
+use veil_protocol::Refusal;
+use veil_protocol::Unavailable::NoRoom;
 
 use super::flight::Flight;
 use super::quotas::CROWDED_FOR;
@@ -93,6 +95,9 @@ impl Matcher {
             }
             FromLog::Credit(credit) => {
                 self.shared.counts.is_paused.store(credit.refusal.is_some(), Relaxed);
+                let has_no_room =
+                    matches!(credit.refusal, Some(Refusal::Unavailable { cause: NoRoom, .. }));
+                self.shared.overload.lock().set_rationed(has_no_room);
                 self.book.set_credit(credit);
             }
             FromLog::Crowded => self.crowded_until = Instant::now() + CROWDED_FOR,

@@ -4,6 +4,8 @@
 //! that queue shows an overload, the leader asks every stream for the same *spacing* between new orders,
 //! so only the largest senders lose any. Wallets fail the orders beyond it unsigned, which costs
 //! the log nothing. The leader *sheds* those of a stream that does not. See `journal/spacing.md`.
+//!
+//! It does the same while the sequencers have no room, as each order that they refuse takes some for good.
 
 mod control;
 mod fullness;
@@ -33,6 +35,9 @@ const LENIENCE: u32 = 2;
 const SLACK: Duration = Duration::from_millis(250);
 /// A decline costs the log 40% of an order, so this leaves orders over nine tenths of its time.
 const DECLINES_AN_ORDER: f64 = 0.15;
+/// With no room, one stream keeps to the first, and all together to the second. So a person still hears the cause.
+const SPACING_WITHOUT_ROOM: Duration = Duration::from_millis(200);
+const TOTAL_SPACING_WITHOUT_ROOM: Duration = Duration::from_millis(50);
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// It is for all streams together. Many small senders can overload a member, and none have a queue.
@@ -52,6 +57,8 @@ pub struct Overload {
     /// How many more shed orders the log may be asked to decline, in this overload.
     declines: f64,
     notice_due: Instant,
+    /// For all streams together, while the sequencers have no room.
+    ration: Option<Spacer>,
 }
 
 /// What is known of one stream's orders.
@@ -87,11 +94,19 @@ impl Overload {
             control: None,
             declines: 0.0,
             notice_due: now,
+            ration: None,
         }
     }
 
     pub fn is_on(&self) -> bool {
         self.control.is_some()
+    }
+
+    /// Takes the sequencers' latest word on their room.
+    pub fn set_rationed(&mut self, is_rationed: bool) {
+        let mut fresh = Spacer::with_slack(IDLE_MAX);
+        fresh.spacing = TOTAL_SPACING_WITHOUT_ROOM;
+        self.ration = is_rationed.then(|| self.ration.unwrap_or(fresh));
     }
 
     /// What the window is to add to the log's round trip.
@@ -133,7 +148,8 @@ impl Overload {
         self.review(now);
         let spacing = self.spacing();
         sender.spacer.spacing = spacing / LENIENCE;
-        if !sender.spacer.take(now - self.origin, || 0.0) {
+        let mut spacers = [&mut sender.spacer].into_iter().chain(&mut self.ration);
+        if !spacers.all(|spacer| spacer.take(now - self.origin, || 0.0)) {
             self.period.has_shed = true;
             return false;
         }
@@ -186,7 +202,8 @@ impl Overload {
     }
 
     fn spacing(&self) -> Duration {
-        self.control.as_ref().map_or(Duration::ZERO, |control| control.spacing)
+        let for_load = self.control.as_ref().map(|control| control.spacing);
+        for_load.max(self.ration.map(|_| SPACING_WITHOUT_ROOM)).unwrap_or_default()
     }
 
     fn review(&mut self, now: Instant) {
@@ -213,5 +230,33 @@ impl Overload {
         if self.slack.adjust(length, period.wait, share, now) {
             self.fullness = Fullness::default();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn few_orders_of_any_number_of_streams_reach_sequencers_that_have_no_room() {
+        let start = Instant::now();
+        let mut overload = Overload::new(start);
+        let mut admitted_in = |second: u64, is_rationed| {
+            let admitted = (0..1000).filter(|milli| {
+                let now = start + Duration::from_millis(1000 * second + milli);
+                let mut sender = Sender::default();
+                overload.set_rationed(is_rationed);
+                assert_eq!(overload.tell(&mut sender, now).is_zero(), !is_rationed);
+                let is_admitted = overload.admit(&mut sender, now);
+                if is_admitted {
+                    overload.serve(&mut sender, now);
+                }
+                is_admitted
+            });
+            admitted.count()
+        };
+        assert!((20..=42).contains(&admitted_in(0, true)));
+        assert!((19..=21).contains(&admitted_in(1, true)));
+        assert_eq!(admitted_in(2, false), 1000);
     }
 }

@@ -220,6 +220,23 @@ impl Snapshots {
         self.current.lock().as_ref().map(|snapshot| snapshot.manifest.last)
     }
 
+    /// About what it took to write the current one. The self-checked files are only linked.
+    pub fn written_bytes(&self) -> u64 {
+        let is_linked =
+            |name: &str| self.self_checked_prefix.is_some_and(|it| name.starts_with(it));
+        let Some(current) = self.current() else { return 0 };
+        current.manifest.fixed.iter().filter(|it| !is_linked(&it.name)).map(|it| it.length).sum()
+    }
+
+    /// The directories of the snapshots that are being written, or have been replaced.
+    pub fn others(&self) -> io::Result<Vec<PathBuf>> {
+        let current = self.current();
+        let is_current = |path: &PathBuf| current.as_ref().is_some_and(|it| it.dir == *path);
+        let mut paths = list(&self.root)?;
+        paths.retain(|path| path.is_dir() && !is_current(path) && !path.ends_with(INCOMING));
+        Ok(paths)
+    }
+
     /// Whether the growing files hold anything that no snapshot accounts for.
     pub fn has_loose_files(&self) -> io::Result<bool> {
         Ok(!self.root.join(CURRENT).exists() && holds_data(&self.growing_dir)?)
@@ -246,14 +263,7 @@ impl Snapshots {
 
     /// Deletes the snapshots that a crash left behind.
     pub fn sweep(&self) -> io::Result<()> {
-        let current = self.current();
-        for path in list(&self.root)? {
-            let in_use = current.as_ref().is_some_and(|snapshot| snapshot.dir == path);
-            if path.is_dir() && !in_use && !path.ends_with(INCOMING) {
-                remove_tree(&path)?;
-            }
-        }
-        Ok(())
+        self.others()?.iter().try_for_each(|dir| remove_tree(dir))
     }
 
     /// Runs `job`, which captured the state at `last`, and makes its result current.
@@ -264,8 +274,20 @@ impl Snapshots {
         job: SnapshotJob,
         growth: &Growth,
     ) -> io::Result<Arc<Snapshot>> {
-        let mut manifest =
-            Manifest { id: rand::random(), last, fixed: vec![], growing: vec![], lineup };
+        let empty = Manifest { id: rand::random(), last, fixed: vec![], growing: vec![], lineup };
+        let dir = empty.dir_in(&self.root);
+        // The usual cause is a full disk, which half a snapshot would keep full.
+        let written = self.write(empty, job, growth).await;
+        self.publish(written.inspect_err(|_| drop(fs::remove_dir_all(&dir)))?)
+    }
+
+    /// Fills the directory of `manifest`, and lists the files in it.
+    async fn write(
+        &self,
+        mut manifest: Manifest,
+        job: SnapshotJob,
+        growth: &Growth,
+    ) -> io::Result<Manifest> {
         let dir = manifest.dir_in(&self.root);
         durable::create_dir(&dir)?;
         let Saved { growing, hashed } = job(dir.clone()).await?;
@@ -273,22 +295,16 @@ impl Snapshots {
         let mut hashed: HashMap<_, _> =
             hashed.into_iter().map(|it| (it.name.clone(), it)).collect();
         let (previous, pace) = (self.current(), Pace::start(growth));
-        let mut written_bytes = 0;
         for path in list(&dir)? {
             let name = path.file_name().unwrap_or_default().to_string_lossy();
             let linked = || previous.as_ref()?.entry_for(&name, &path);
             let file = match hashed.remove(&*name).or_else(linked) {
                 // Only its link is new, which the directory's sync covers.
                 Some(known) => known,
-                None => {
-                    let hasher = pace.hash_and_sync(&path)?;
-                    written_bytes += hasher.count();
-                    HashedFile::new(&name, &hasher)
-                }
+                None => HashedFile::new(&name, &pace.hash_and_sync(&path)?),
             };
             manifest.fixed.push(file);
         }
-        growth.note_snapshot(written_bytes);
         manifest.check_names()?;
         let previous = previous.map(|snapshot| snapshot.manifest.growing.clone());
         for file in manifest.growing.iter().filter(|file| file.length > 0) {
@@ -299,7 +315,7 @@ impl Snapshots {
             pace.sync(&self.growing_dir.join(&file.name), from)?;
         }
         durable::sync_dir(&dir)?;
-        self.publish(manifest)
+        Ok(manifest)
     }
 
     /// Makes `manifest` current. Its files must be in place and synced.

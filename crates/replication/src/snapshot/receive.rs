@@ -61,6 +61,11 @@ impl Transfer {
         for file in &manifest.fixed {
             parts.push(Part { path: dir.join(&file.name), start: 0, end: file.length });
         }
+        // The growing files are left out, as they may go on to other disks while they arrive.
+        let lacking = parts.iter().map(|part| Ok(part.end.saturating_sub(part.received_to()?)));
+        if lacking.sum::<io::Result<u64>>()? > veil_disk::free_disk_bytes(&dir)? {
+            return Err(io::Error::new(io::ErrorKind::StorageFull, "the disk has no room for it"));
+        }
         for file in &manifest.growing {
             let (path, start) = snapshots.staged_tail(&file.name)?;
             parts.push(Part { path, start, end: file.length });

@@ -125,8 +125,8 @@ async fn await_heard(nodes: &[&Node], level: u32) -> anyhow::Result<()> {
         {
             ensure!(
                 started.elapsed() < NODE_PATIENCE,
-                "the level is raised, but {} does not answer, has not heard so from the ledger, or cannot \
-                 note it on a full disk; see to that, and run this again",
+                "the level is raised, but {} does not answer, or has not heard so from the ledger; \
+                 see to that, and run this again",
                 node.name
             );
             tokio::time::sleep(POLL).await;

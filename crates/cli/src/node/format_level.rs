@@ -38,14 +38,9 @@ pub fn save(folder: &Path, level: u32) -> std::io::Result<()> {
     durable::write(&folder.join(FILE), format!("{level}\n").as_bytes())
 }
 
-/// Returns only if the cluster has a level that this build does not know. A node that `has_data` in
-/// its folder goes on at the old level until it has noted the new one there.
-pub async fn follow(
-    folder: PathBuf,
-    has_data: bool,
-    identity: Identity,
-    ledgers: Vec<NodeUrl>,
-) -> anyhow::Error {
+/// Returns only if the cluster has a level that this build does not know. A node that cannot note the
+/// level takes it all the same, as it would otherwise refuse what the others send it.
+pub async fn follow(folder: PathBuf, identity: Identity, ledgers: Vec<NodeUrl>) -> anyhow::Error {
     // The node itself reports URLs that are of no use.
     let Ok(ledger) = LedgerClient::new(&ledgers, Some(&identity)) else {
         return std::future::pending().await;
@@ -59,9 +54,7 @@ pub async fn follow(
             if let Err(refusal) = ensure_known(level) {
                 return refusal;
             }
-            if !has_data {
-                raise_format_level(level);
-            }
+            raise_format_level(level);
             let folder = folder.clone();
             match veil_host::blocking(move || save(&folder, level))
                 .await
@@ -69,7 +62,6 @@ pub async fn follow(
             {
                 Ok(()) => {
                     noted = level;
-                    raise_format_level(level);
                     tracing::info!(level, "the cluster's format level has been raised");
                 }
                 Err(error) => tracing::warn!(%error, "cannot note the cluster's format level"),

@@ -151,8 +151,7 @@ impl Command {
         }
         format_level::resume(&folder)?;
         let (identity, ledgers) = config.way_to_the_ledger();
-        let has_data = !matches!(config, NodeConfig::Exchange(_));
-        let outdating = format_level::follow(folder, has_data, identity.clone(), ledgers.to_vec());
+        let outdating = format_level::follow(folder, identity.clone(), ledgers.to_vec());
         tokio::spawn(stop_for(outdating, tell, shutdown.clone()));
         // The ports of a run that has failed must be free for what follows it.
         let run = async || {

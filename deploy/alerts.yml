@@ -134,7 +134,7 @@ groups:
         expr: max(veil_orders_suspended and on (instance) veil_replica_leader == 1) > 0
         labels: { severity: page }
         annotations:
-          summary: "{{ $value }} orders are suspended; their owners can resume them; run `veil operator orders end` if you restored a backup"
+          summary: "{{ $value }} orders are suspended; their owners can resume them; run `veil operator orders resume` after a planned stop, or `veil operator orders end` if you restored a backup"
 
       - alert: LedgerStopped
         expr: absent(changes(veil_ledger_height[90s]) > 0)

@@ -60,8 +60,10 @@ If the ledger has moved too, the first place holds no trace of the other run. It
 | The other run leaves a mark in the machine's memory | It catches only a copy in another folder of the same machine |
 
 None was built. The first two would work, but each breaks a requirement. Orders must be open after `cluster down` and `cluster up --resume-orders`, which rules out the first. And no word of the operator may bring an order back, which rules out the second.
-Given both, a plain stop must resume orders by itself, and this case looks the same. So it is [a limit](../docs/limits.md#rollbacks-that-go-unnoticed), and in this one case 0.6.0 was safer, as it waited for the operator.
-The operator who does this also drops every final block of the other run, and the manual has that operator reboot first.
+Given both, a plain stop must resume orders by itself, and this case looks the same. So release 0.7.0 had it as a limit, and in this one case 0.6.0 was safer, as it waited for the operator.
+The operator who does this also drops every final block of the other run, and the manual had that operator reboot first.
+
+That decision was withdrawn after the release. [A start that nobody can vouch for](unvouched-starts.md) now suspends the orders, and the script plays this case with no argument.
 
 ## Actions
 

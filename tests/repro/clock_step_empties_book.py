@@ -70,6 +70,7 @@ def scenario():
         with ThreadPoolExecutor(len(replicas)) as pool:
             list(pool.map(c.start, replicas))
         c.accepting()
+        c.operator("orders", "resume")
         check_book("after a restart of all replicas")
 
         clock.impose(DAYS)

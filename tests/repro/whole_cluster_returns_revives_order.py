@@ -1,7 +1,7 @@
 """The whole cluster is stopped, and runs on from copies in another place. An order is cancelled there. The operator then goes back
-to the first place, and reboots its machines first, as docs/recovery.md says. The cancelled order must not trade.
+to the first place, whose machines have not rebooted. The cancelled order must not trade.
 
-With `unrebooted` it does trade, which is the limit of docs/limits.md."""
+In the control they have rebooted."""
 
 from fleet import *
 from taking import take
@@ -14,7 +14,7 @@ def scenario():
         c.quiet(alice, bob)
         names = list(c.running)
         copies = [f"elsewhere/{name}" for name in names]
-        with erasing_memos(c.running[name].pid for name in names if "unrebooted" not in sys.argv):
+        with erasing_memos(c.running[name].pid for name in names if CONTROL):
             c.stop(*names)
         c.home("elsewhere").mkdir()
         (c.scratch / "elsewhere").mkdir()

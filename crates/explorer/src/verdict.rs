@@ -207,8 +207,8 @@ fn suspension(count: u64) -> String {
     let orders = if count == 1 { "1 order is".into() } else { format!("{count} orders are") };
     format!(
         "{orders} suspended, because the sequencers stopped and cannot tell their disks from old \
-         copies. An owner can run `veil wallet orders --resume ID`, and `veil operator orders end` \
-         ends them all."
+         copies. An owner can run `veil wallet orders --resume ID`. After a planned stop with no reboot, \
+         `veil operator orders resume` resumes them all, and `veil operator orders end` ends them."
     )
 }
 

@@ -19,7 +19,7 @@ pub trait Host: Sync {
     /// See [`listen`].
     fn listen(&self, address: SocketAddr) -> io::Result<Listener>;
 
-    /// The size of every disk, all of which counts as free.
+    /// What is free on the current machine's disk, which also counts as its size.
     fn disk_bytes(&self) -> u64;
 
     /// The memory of every machine, all of which counts as available.

@@ -168,9 +168,10 @@ pub async fn run_with(
     let (report_flaw, flaws) = tokio::sync::mpsc::channel(1);
     let reads = reads::Reads::new(replica.clone(), shared.clone(), report_flaw.clone());
     let gateways = gateways::Gateways::beside(&config.genesis);
+    let break_count = break_count::BreakCount::beside(&config.genesis);
     let service = service::Service::new(
         &genesis,
-        (gateways.clone(), break_count::BreakCount::beside(&config.genesis)),
+        (gateways.clone(), break_count.clone()),
         replica.clone(),
         reads,
         meter,
@@ -203,7 +204,7 @@ pub async fn run_with(
             never = mover.run(&replica, archive_files) => match never {},
             never = indexing::keep_up(index_dir, &genesis.state, &shared, replica.leadership(), report_flaw) => match never {},
             never = saving::after_blocks(&replica, &shared) => match never {},
-            never = room.watch(dirs, config.reserve_mib, &peers, || replica.voters(), set_lacking) => match never {},
+            never = room.watch(dirs, config.reserve_mib, &peers, &break_count, || replica.voters(), set_lacking) => match never {},
             never = steady.keep() => match never {},
             never = accept_history(&replica) => match never {},
             never = rations.watch_memory() => match never {},

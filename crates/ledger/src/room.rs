@@ -13,11 +13,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
-use veil_api::ledger::proto::RoomRequest;
+use veil_api::ledger::proto::{self, RoomReply, RoomRequest};
 use veil_chain::Transaction;
 use veil_disk::{least_free_disk_bytes, total_disk_bytes};
 use veil_replication::Need;
 
+use crate::break_count::BreakCount;
 use crate::group_time::GroupTime;
 use crate::peers::{Peers, Stub};
 
@@ -64,12 +65,13 @@ impl Room {
     }
 
     /// Keeps the figures current. With no `reserve_mib`, a small disk gets a smaller reserve.
-    /// Only the disks and clocks of the `voters` count.
+    /// Only the disks, clocks and `breaks` of the `voters` count.
     pub async fn watch(
         &self,
         dirs: [PathBuf; 2],
         reserve_mib: Option<u64>,
         peers: &Peers,
+        breaks: &BreakCount,
         voters: impl Fn() -> Vec<usize>,
         set_lacking: impl Fn(Need, bool),
     ) -> Infallible {
@@ -88,25 +90,44 @@ impl Room {
             let leader = members.iter().position(|(member, _)| Some(*member) == peers.leader());
             let answers =
                 join_all(members.into_iter().map(|peer| self.ask(peer, &peers.time))).await;
-            let (was_short, group) = (self.is_short(), of_group(answers, leader));
+            let left = answers.iter().map(|reply| percent_of(reply.as_ref()?)).collect();
+            let (was_short, group) = (self.is_short(), of_group(left, leader));
             self.group.store(group, Relaxed);
             match (was_short, self.is_short()) {
                 (false, true) => tracing::warn!("short of disk: trades stop, and posts will soon"),
                 (true, false) => tracing::info!("there is enough disk again"),
                 _ => {}
             }
+            // Release 0.7.0 says nothing of them, and runs beside this one during an upgrade.
+            let said = answers.into_iter().map(|reply| Some(reply?.breaks.unwrap_or_default()));
+            breaks.inherit(said.collect()).await;
             sleep(CHECK_INTERVAL).await;
         }
     }
 
-    async fn ask(&self, (member, peer): (usize, Option<Stub>), time: &GroupTime) -> Option<u32> {
-        let Some(mut peer) = peer else { return Some(self.own_percent()) };
+    async fn ask(
+        &self,
+        (member, peer): (usize, Option<Stub>),
+        time: &GroupTime,
+    ) -> Option<RoomReply> {
+        let Some(mut peer) = peer else {
+            let breaks = Some(proto::BreakCount { count: 0, is_unvouched: true });
+            return Some(RoomReply {
+                reserve_percent: self.own_percent(),
+                breaks,
+                ..RoomReply::default()
+            });
+        };
         let reply = timeout(CHECK_INTERVAL, peer.get_room(RoomRequest {})).await;
         let reply = reply.ok()?.ok()?.into_inner();
         time.hear(member, reply.unix_ms);
-        // It is of no help yet, but the group may be waiting for it.
-        Some(reply.reserve_percent).filter(|left| !reply.is_behind || *left < TRADES_PERCENT)
+        Some(reply)
     }
+}
+
+/// The room of a member that is behind is of no help yet, but the group may be waiting for one that is short.
+fn percent_of(reply: &RoomReply) -> Option<u32> {
+    Some(reply.reserve_percent).filter(|left| !reply.is_behind || *left < TRADES_PERCENT)
 }
 
 /// What is to stay free on the disk of `dir`.
@@ -144,6 +165,14 @@ mod tests {
         assert_eq!(percent_left(dir.path(), Some(1)), Some(100));
         assert_eq!(percent_left(&dir.path().join("gone"), Some(1)), Some(0));
         assert_eq!(percent_left(&dir.path().join("gone"), None), Some(0));
+    }
+
+    #[test]
+    fn a_member_that_is_behind_makes_no_majority_with_room() {
+        let left = [(100, false), (100, true), (5, false)].map(|(reserve_percent, is_behind)| {
+            percent_of(&RoomReply { reserve_percent, is_behind, ..RoomReply::default() })
+        });
+        assert_eq!(of_group(left.into(), Some(0)), 5);
     }
 
     #[test]

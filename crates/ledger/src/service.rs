@@ -137,7 +137,8 @@ impl ledger_server::Ledger for Service {
         self.meter.charge(&request, 0)?;
         let (reserve_percent, unix_ms) = (self.room.own_percent(), self.peers.time.own_unix_ms());
         let is_behind = !self.replica.status().is_ready();
-        Ok(Response::new(proto::RoomReply { reserve_percent, unix_ms, is_behind }))
+        let breaks = Some(self.break_count.known());
+        Ok(Response::new(proto::RoomReply { reserve_percent, unix_ms, is_behind, breaks }))
     }
 
     async fn get_latest_headers(
@@ -434,10 +435,9 @@ impl ledger_server::Ledger for Service {
         request: Request<proto::BreakCount>,
     ) -> Reply<proto::BreakCount> {
         veil_rpc::require_role(&request, &[veil_rpc::Role::Sequencer])?;
-        let (kept, told) = (self.break_count.clone(), request.into_inner().count);
-        let count = veil_host::blocking(move || kept.raise_to(told)).await;
-        let count = count.map_err(|_| Status::unavailable("this replica is stopping"))?;
-        Ok(Response::new(proto::BreakCount { count }))
+        let (kept, told) = (self.break_count.clone(), request.into_inner());
+        let answer = veil_host::blocking(move || kept.exchange(told)).await;
+        answer.map(Response::new).map_err(|_| Status::unavailable("this replica is stopping"))
     }
 
     async fn exchange_format_levels(

@@ -86,7 +86,7 @@ pub struct Credit {
 pub enum OperatorCommand {
     Rules(Rules),
     Directory(Directory),
-    /// Only the logs of earlier releases have this. It resumed every suspended row.
+    /// Resumes every suspended row, if this is still the era. A leader logs it only after a plain stop.
     Resume(Era),
     /// Ends the suspended rows as restored, if this is still the era.
     End(Era),

@@ -15,6 +15,7 @@ use veil_node::{LedgerTip, SteadyClock};
 use veil_replication::{Leadership, ProposeError, Replica};
 
 use crate::builders::Builders;
+use crate::continuity::Continuity;
 use crate::core::{FinalBlocks, Input, KeyCheck, ShownReceipt, Surroundings, Testimony};
 use crate::driver::{CoreHandle, IoRequest};
 use crate::eras::{self, Eras};
@@ -106,7 +107,7 @@ pub async fn run(
     replica: Replica<()>,
     ledger: LedgerClient,
     clock: LedgerClock,
-    eras: Eras,
+    evidence: (Eras, Continuity),
 ) -> Infallible {
     let mut reads = JoinSet::new();
     while let Some(io_request) = io_requests.recv().await {
@@ -123,7 +124,7 @@ pub async fn run(
                 reads.spawn(look_for_break(
                     replica,
                     clock,
-                    eras.clone(),
+                    evidence.clone(),
                     (epoch, since, era),
                     core,
                 ));
@@ -147,37 +148,58 @@ async fn propose(replica: &Replica<()>, epoch: u64, entry: Bytes) {
 async fn look_for_break(
     replica: Replica<()>,
     clock: LedgerClock,
-    eras: Eras,
+    (eras, continuity): (Eras, Continuity),
     (epoch, since, era): (u64, Option<u64>, Era),
     core: CoreHandle,
 ) {
-    let is_unbroken = match since {
-        None => false,
-        Some(index) if !replica.is_unbroken_since(index).await => {
-            tracing::warn!(
-                "no majority of sequencers kept running, so any open orders are suspended"
-            );
-            false
+    let (has_latest_disks, has_kept_running) = match since {
+        None => (false, false),
+        Some(index) => {
+            let has_kept_running = either(continuity.is_kept(), eras.has_ledger_kept_running());
+            let (has_memos, has_kept_running) =
+                tokio::join!(replica.is_unbroken_since(index), has_kept_running);
+            let is_latest = has_memos && eras.is_latest(era).await;
+            let cause = match (has_memos, is_latest, has_kept_running) {
+                (false, ..) => Some("no majority of sequencers kept running"),
+                (_, false, _) => Some("the sequencers have run from other disks"),
+                (.., false) => {
+                    Some("neither the sequencers nor the ledger kept a running majority")
+                }
+                _ => None,
+            };
+            cause.inspect(|cause| tracing::warn!("{cause}, so any open orders are suspended"));
+            (is_latest, has_kept_running)
         }
-        Some(_) if !eras.is_latest(era).await => {
-            tracing::warn!(
-                "the sequencers have run from other disks, so any open orders are suspended"
-            );
-            false
-        }
-        Some(_) => true,
     };
+    let is_unbroken = has_latest_disks && has_kept_running;
     let next_era = if is_unbroken {
         eras::after_loss(era)
     } else {
         let leads = || replica.leadership().borrow().leading == Some(epoch);
+        let next_era = async {
+            if !has_latest_disks {
+                return eras.after_break(era, leads).await;
+            }
+            let suspended = core.read(|it| it.orders().table().suspended_rows()).await?;
+            Some(eras::after_stop(era, suspended).await)
+        };
         // The clock is read again, as this machine may have been suspended since the last reading.
-        let (next_era, ()) = tokio::join!(eras.after_break(era, leads), clock.read());
+        let (next_era, ()) = tokio::join!(next_era, clock.read());
         let Some(next_era) = next_era else { return };
         next_era
     };
     let time = clock.confirmed_time().await;
     core.send(Input::LookedForBreak { epoch, is_unbroken, time, next_era }).await;
+}
+
+/// It does not wait for the other once one is true.
+async fn either(first: impl Future<Output = bool>, second: impl Future<Output = bool>) -> bool {
+    tokio::select! {
+        biased;
+        true = first => true,
+        true = second => true,
+        else => false,
+    }
 }
 
 async fn read_inbox(ledger: LedgerClient, from: u64, core: CoreHandle) {

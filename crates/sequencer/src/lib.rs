@@ -22,6 +22,7 @@ mod batch_reader;
 mod builders;
 mod clerk;
 mod config;
+mod continuity;
 mod core;
 mod driver;
 mod eras;
@@ -130,7 +131,10 @@ pub async fn run_with(
             () = shutdown.cancelled() => Ok(()),
         }
     };
-    let leaving = node.replica.shutdown();
+    let leaving = async {
+        node.eras.tell_once_more(&node.core.summary).await;
+        node.replica.shutdown().await;
+    };
     let worked = serve_beside(listener, &config.identity, routes, &stop, working, leaving).await;
     let built = futures::future::OptionFuture::from(building).await.map_or(Ok(()), Result::flatten);
     worked.and(built.map_err(Error::Io))

@@ -17,7 +17,9 @@ use veil_replication::Replica;
 use crate::archive::Archive;
 use crate::batch_reader::BatchReader;
 use crate::builders::Builders;
+use crate::continuity::Continuity;
 use crate::driver::CoreHandle;
+use crate::eras::Eras;
 use crate::history::History;
 use crate::links::{Callers, ExchangeLinks};
 use crate::log::Codec;
@@ -37,6 +39,8 @@ pub struct Node {
     pub core: CoreHandle,
     pub replica: Replica<()>,
     pub peers: Peers,
+    pub continuity: Continuity,
+    pub eras: Eras,
     pub batches: Arc<BatchReader>,
     pub builders: Arc<Builders>,
     /// The one that runs inside it, once that has started.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join_all, select_ok};
 use tokio::time::timeout;
-use tonic::{Response, Status};
+use tonic::{Code, Response, Status};
 use veil_api::building::SealedBatch;
 use veil_api::gateway::proto::{LookupReply, LookupRequest};
 use veil_api::limits::ANSWER_TIME_MAX;
@@ -61,6 +61,14 @@ impl Peers {
             Ok(answer) => answer.map(drop).map_err(|status| Status::unavailable(status.message())),
             Err(_) => Err(Status::unavailable("the sequencers' leader does not answer")),
         }
+    }
+
+    /// False too if `member` does not answer. See [`crate::continuity::Continuity::has_seen_era`].
+    pub async fn has_seen_era(&self, member: usize) -> bool {
+        let Some((_, mut peer)) = self.members[member].clone() else { return false };
+        // Release 0.7.0 goes by memos alone, and runs beside this one during an upgrade.
+        let answer = timeout(PATIENCE, peer.confirm_era(Nothing {})).await;
+        answer.is_ok_and(|it| it.err().is_none_or(|status| status.code() == Code::Unimplemented))
     }
 
     /// The encoded batch, from whichever of the others gives it first.

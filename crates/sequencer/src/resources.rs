@@ -93,7 +93,9 @@ impl Resources {
             let (are_short, ()) =
                 tokio::join!(replica.most_followers_lack(Need::Room), sleep(CHECK_INTERVAL));
             if are_short && !were_short {
-                tracing::warn!("most followers are down, or short of disk or memory; their logs say which");
+                tracing::warn!(
+                    "most followers are down, or short of disk or memory; their logs say which"
+                );
             }
             were_short = are_short;
         }

@@ -182,6 +182,14 @@ impl Sequencer for Service {
         self.node.check_has_no_doubt().map(|()| Response::new(Nothing {}))
     }
 
+    async fn confirm_era(&self, request: Request<Nothing>) -> Result<Response<Nothing>, Status> {
+        require_role(&request, &[Role::Sequencer])?;
+        match self.node.continuity.has_seen_era() {
+            true => Ok(Response::new(Nothing {})),
+            false => Err(Status::failed_precondition("this sequencer has only just started")),
+        }
+    }
+
     async fn get_batch(
         &self,
         request: Request<BatchRequest>,

@@ -20,6 +20,7 @@ use crate::archive::Archive;
 use crate::batch_files::BatchFiles;
 use crate::batch_reader::BatchReader;
 use crate::builders::Builders;
+use crate::continuity::Continuity;
 use crate::driver::Driver;
 use crate::eras::Eras;
 use crate::io_requests::{self, Senses};
@@ -169,6 +170,10 @@ pub async fn start(
     shells.spawn(senses.tick(core.clone()));
     let ledger_clock = LedgerClock::new(ledger.clone(), clock.clone());
     shells.spawn(ledger_clock.clone().keep_reading());
+    let own = config.replication.member;
+    let peers = Peers::new(replica.members(), own, &config.identity)?;
+    let continuity = Continuity::new(replica.clone(), own, peers.clone());
+    shells.spawn(continuity.clone().watch(core.clone()));
     let eras = Eras::new(ledger.clone());
     shells.spawn(eras.clone().keep_telling(core.summary.clone()));
     shells.spawn(io_requests::run(
@@ -178,7 +183,7 @@ pub async fn start(
         replica.clone(),
         ledger.clone(),
         ledger_clock,
-        eras,
+        (eras.clone(), continuity.clone()),
     ));
     shells.spawn(io_requests::purge_settled(core.clone(), replica.clone(), block_time));
     shells.spawn(veil_replication::erase_old_keys(codec.key.clone(), replica.clone(), block_time));
@@ -194,8 +199,6 @@ pub async fn start(
         core.clone(),
     ));
 
-    let own = config.replication.member;
-    let peers = Peers::new(replica.members(), own, &config.identity)?;
     let batches = Arc::new(BatchReader::new(files, replica.clone(), peers.clone()));
     shells.spawn(batches.clone().keep_checking(core.summary.clone(), block_time));
     let (recovery_room, summary) = (RecoveryRoom::of_a_sequencer(), core.summary.clone());
@@ -229,6 +232,8 @@ pub async fn start(
         workers,
         receipt_signer,
         peers,
+        continuity,
+        eras,
         batches,
         recovery_room,
     });

@@ -22,6 +22,8 @@ pub const BURST_AFTER_STORM: Duration = Duration::from_secs(12);
 const HEAVY_ONE_IN: usize = 25;
 /// Time for three hand-overs, of which only one may happen.
 const SLOW_LEADER_TIME: Duration = Duration::from_secs(15);
+/// The longest outage that the deadline must cover.
+const GROUP_DISKS_TIME: Duration = Duration::from_secs(15);
 const FAULTS_MAX: usize = 5;
 /// From this seed on, every other one has builders on their own, and most of those a fault of theirs.
 const FIRST_SEED_WITH_BUILDERS: u64 = 100;
@@ -104,6 +106,12 @@ pub enum Fault {
     HangGateway,
     /// A group grows by two members, and then loses any two.
     Resize,
+    /// A group's leader is killed while every sync of its replicas takes up to 1.5 s, and the others must
+    /// elect one within 15 s. It is played only when named.
+    SlowDisks,
+    /// Each sequencer is well, short of disk or down for 15 s, and one restarts. Any 27 seeds in a row play
+    /// every mix of three. It is played only when named.
+    ShortDisks,
 }
 
 /// A mistake that the checks must notice.
@@ -206,6 +214,7 @@ impl Schedule {
             let time = match fault {
                 Fault::Burst => STORM_START..STORM_START + storm + BURST_AFTER_STORM,
                 Fault::SlowLeader => STORM_START..STORM_START + SLOW_LEADER_TIME,
+                Fault::SlowDisks | Fault::ShortDisks => STORM_START..STORM_START + GROUP_DISKS_TIME,
                 _ => STORM_START + storm.mul_f64(start)..STORM_START + storm.mul_f64(end),
             };
             Episode { fault, time, seed: rng.random() }

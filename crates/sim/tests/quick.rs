@@ -210,6 +210,16 @@ fn a_leader_with_slow_cores_a_slow_disk_or_slow_links_hands_over_once() {
 }
 
 #[test]
+fn a_group_whose_disks_are_all_slow_elects_a_leader() {
+    passes("run --seeds 0..12 -- --faults slow-disks");
+}
+
+#[test]
+fn trades_are_taken_just_while_most_sequencers_are_up_and_have_room_and_none_fills_its_disk() {
+    passes("run --seeds 0..27 -- --faults short-disks --sequencers 3 --builders 1");
+}
+
+#[test]
 fn a_slow_disk_delays_nothing_after_it_has_recovered() {
     passes("run --seeds 1140,500069,500221,500260");
 }

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{anyhow, ensure};
+use anyhow::{anyhow, bail, ensure};
 use futures::{StreamExt, TryStreamExt};
-use tonic::Status;
+use tonic::{Code, Status};
 use veil_api::ledger::LedgerClient;
 use veil_api::orders::{OPERATOR_PATIENCE, OrdersClient, TableStatus};
 use veil_market::{Listing, OperatorCommand, Rules, Time};
@@ -35,25 +35,28 @@ impl<'a> OrderTable<'a> {
     }
 
     pub async fn operate(&self, command: OperatorCommand) -> anyhow::Result<()> {
-        self.sequencers.operate(&command).await.map_err(|status| {
-            anyhow!("the sequencers may not have the change ({}); run this again", status.message())
-        })
+        self.sequencers.operate(&command).await.map_err(unconfirmed)
     }
 
     pub async fn status(&self) -> anyhow::Result<TableStatus> {
         self.sequencers.status(OPERATOR_PATIENCE).await.map_err(unanswered)
     }
 
-    /// Fails, and says why, if any order is suspended.
-    pub async fn ensure_none_suspended(&self) -> anyhow::Result<()> {
-        let TableStatus { suspended, .. } = self.status().await?;
-        ensure!(
-            suspended == 0,
-            "the operator cannot resume suspended orders, of which there are {suspended}. The \
-             sequencers cannot tell their disks from old copies, which would lack the latest cancels. \
-             Each owner can run `veil wallet orders --resume ID`, or `veil operator orders end` ends all"
-        );
-        Ok(())
+    /// Resumes the orders that a planned stop has suspended, and returns how many they were.
+    pub async fn resume_suspended(&self) -> anyhow::Result<u64> {
+        let TableStatus { era, suspended } = self.status().await?;
+        if suspended == 0 {
+            return Ok(0);
+        }
+        match self.sequencers.operate(&OperatorCommand::Resume(era)).await {
+            Ok(()) => Ok(suspended),
+            Err(status) if status.code() == Code::FailedPrecondition => bail!(
+                "the operator cannot resume suspended orders, of which there are {suspended}, as {}. \
+                 Each owner can run `veil wallet orders --resume ID`, or `veil operator orders end` ends all",
+                status.message()
+            ),
+            Err(status) => Err(unconfirmed(status)),
+        }
     }
 
     /// Logs the directory of exchanges, unless the log has a later one.
@@ -236,6 +239,10 @@ impl ClusterDir {
         }
         Ok(())
     }
+}
+
+fn unconfirmed(status: Status) -> anyhow::Error {
+    anyhow!("the sequencers may not have the change ({}); run this again", status.message())
 }
 
 fn unanswered(status: Status) -> anyhow::Error {

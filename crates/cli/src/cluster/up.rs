@@ -55,7 +55,7 @@ pub struct Up {
     /// Also run a funded maker, which quotes ETH/USDC, BTC/USDC and FEE/USDC on both sides.
     #[arg(long)]
     pub maker: bool,
-    /// Warn if any order is suspended. Orders resume by themselves unless the machine has rebooted.
+    /// Resume the orders that a planned stop has suspended. Leave it out if the cluster has run from a copy since.
     #[arg(long)]
     pub resume_orders: bool,
     #[command(flatten)]
@@ -77,7 +77,7 @@ impl Up {
         futures::future::try_join_all(starts).await?;
         wait_until_accepting(&cluster).await?;
         if self.resume_orders
-            && let Err(cause) = OrderTable::of(&cluster)?.ensure_none_suspended().await
+            && let Err(cause) = OrderTable::of(&cluster)?.resume_suspended().await
         {
             notice!("warning: {cause:#}");
         }

@@ -49,7 +49,7 @@ enum Action {
     },
     /// Set a market's tick, lot, least value and home exchange, or halt it.
     Market(market::Command),
-    /// End the orders that were suspended when the sequencers stopped, or correct the orders' date.
+    /// Resume or end the orders that were suspended when the sequencers stopped, or correct the orders' date.
     #[command(subcommand)]
     Orders(orders::Command),
     /// Add fee tokens from the faucet to the bond, for good.

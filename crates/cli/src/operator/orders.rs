@@ -1,4 +1,4 @@
-//! `veil operator orders`: ends the orders that a break has suspended, and sets their table's date back.
+//! `veil operator orders`: resumes or ends the orders that a break has suspended, and sets their table's date back.
 
 use std::time::{Duration, Instant, SystemTime};
 
@@ -22,7 +22,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Check that none is suspended. Only its owner can resume one that is.
+    /// Resume them after a planned stop. Never do so if the cluster has run from copies of its disks since.
     Resume,
     /// End them all. Their owners can place them again.
     End,
@@ -40,7 +40,7 @@ impl Command {
     ) -> anyhow::Result<()> {
         let table = OrderTable::of(cluster)?;
         let (verb, count) = match self {
-            Self::Resume => ("resumed", table.ensure_none_suspended().await.map(|()| 0)?),
+            Self::Resume => ("resumed", table.resume_suspended().await?),
             Self::SetDateBack => return set_date_back(&table, ledger, governor, output).await,
             Self::End => {
                 let TableStatus { era, suspended } = table.status().await?;

@@ -56,12 +56,16 @@ fn a_reboot_suspends_orders_until_their_owner_resumes_or_the_operator_ends_them(
     assert_eq!(alice.json(&format!("orders --resume {order}"))["orders"][0]["status"], "open");
     await_fill();
 
+    cluster.json("cluster down");
+    assert_eq!(cluster.json(UP)["suspended_orders"], 1, "nobody has vouched for this start");
+    assert_eq!(take(), "0");
     assert_eq!(stop_and_start(false), 0);
     cluster.json("cluster restart sequencer-0");
     assert_eq!(cluster.json(UP)["suspended_orders"], 0);
     await_fill();
 
     assert_eq!(stop_and_start(true), 1);
+    assert_eq!(stop_and_start(false), 1, "a planned stop decided an earlier break");
     assert_eq!(cluster.json("operator orders end")["ended"], 1);
     assert_eq!(cluster.json("operator orders resume")["resumed"], 0);
     assert_eq!(alice.json(&format!("orders --resume {order}"))["orders"][0]["cause"], "restored");

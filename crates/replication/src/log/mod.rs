@@ -195,7 +195,7 @@ impl Log {
         let mut steps = Vec::new();
         let added = records.into_iter().try_for_each(|record| {
             // A new file takes several syncs, which no election should wait for.
-            let can_wait = !matches!(record, Record::Ballot(_));
+            let can_wait = !matches!(record, Record::Ballot(_) | Record::Entry(_, Payload::Blank));
             let is_erasing = can_wait && std::mem::take(is_file_closed);
             let is_full = |start| can_wait && index.end() - start >= *file_bytes;
             if is_erasing || index.open_file().is_none_or(is_full) {

@@ -88,6 +88,14 @@ impl Ring {
         self.write(end, [&[][..]].into_iter())
     }
 
+    /// Overwrites the blocks that are no longer needed, which the next sync makes durable.
+    pub fn erase_old(&self) -> io::Result<()> {
+        let old = (self.next..).take(self.count - self.needed).map(|block| block % self.count);
+        old.flat_map(|block| [block, self.count + block]).try_for_each(|block| {
+            self.file.write_at(&[0; BLOCK_BYTES], (block * BLOCK_BYTES) as u64)
+        })
+    }
+
     fn write<'a>(
         &mut self,
         durable: u64,

@@ -62,12 +62,12 @@ impl Store {
         Ok(())
     }
 
-    /// Replaces the ring, if there is one, with one that holds no copies. A file must just have been started.
-    pub fn empty_ring(&mut self) -> io::Result<()> {
-        if let Mark::Ring(ring) = &mut self.mark {
-            *ring = Ring::create(self.dir.join(RING), self.ring_blocks, self.end)?;
+    /// After a file has been started, this leaves no copy of the earlier ones from the next append on.
+    pub fn empty_ring(&self) -> io::Result<()> {
+        match &self.mark {
+            Mark::Ring(ring) => ring.erase_old(),
+            Mark::Pair(_) => Ok(()),
         }
-        Ok(())
     }
 
     /// Returns once `bytes` are durable.

@@ -269,6 +269,8 @@ pub struct TableSummary {
     pub status: TableStatus,
     /// Whether this replica leads, and has logged any break that was due.
     pub is_settled: bool,
+    /// Of its latest entry.
+    pub time: Time,
     pub rules_set_at: Time,
     pub usage: veil_orders::Usage,
 }

@@ -134,6 +134,7 @@ impl Core {
                     .leader
                     .iter()
                     .any(|leader| leader.table.breaks.is_settled(ordering)),
+                time: table.moment().time,
                 rules_set_at: ordering.orders().record.rules_set_at,
                 usage: table.usage(),
             },

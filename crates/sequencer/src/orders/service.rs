@@ -20,6 +20,7 @@ use veil_rpc::{Role, caller_name, require_role};
 use super::intake::{Arrival, Content, Intake};
 use super::members::{Allowances, MESSAGE_BYTES_MAX, MemberStream};
 use crate::core::{Call, Input};
+use crate::eras;
 use crate::node::Node;
 use crate::subscription::{Interest, Subscription};
 
@@ -245,8 +246,10 @@ impl Orders for Service {
     async fn operate(&self, request: Request<Packed>) -> Result<Response<Operated>, Status> {
         require_role(&request, &[Role::Admin])?;
         let command = request.get_ref().parse()?;
-        if matches!(command, OperatorCommand::Resume(_)) {
-            return Err(Status::failed_precondition("only its owner can resume an order"));
+        if matches!(command, OperatorCommand::Resume(era) if !eras::is_resumable(era)) {
+            return Err(Status::failed_precondition(
+                "the sequencers cannot tell their disks from old copies, which would lack the latest cancels",
+            ));
         }
         let mut logged = self.log(Interest::Result, Call::Operator(command))?;
         if let Some(fault) = logged.receive().await?.parse::<Option<Fault>>()? {

@@ -2,6 +2,7 @@
 
 mod builders;
 mod disks;
+mod group_disks;
 mod ledger;
 mod links;
 mod processes;
@@ -133,6 +134,8 @@ impl<'a> Stage<'a> {
             Fault::WipeDisk | Fault::OldDisk | Fault::FlipBit => self.damage_disk().await,
             Fault::FailingDisk | Fault::SlowDisk => self.hamper_disk().await,
             Fault::NoRoom => self.take_room().await,
+            Fault::SlowDisks => self.slow_all_disks().await,
+            Fault::ShortDisks => self.mix_short_disks().await,
             Fault::Move => self.move_replica().await,
             Fault::Resize => self.resize().await,
             Fault::Reorgs => self.reorganize().await,

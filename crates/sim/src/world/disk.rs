@@ -67,6 +67,21 @@ impl Disk {
         Ok(())
     }
 
+    /// The bytes of its files, each of which counts once however many links it has.
+    pub fn used_bytes(&self) -> io::Result<u64> {
+        let (mut lengths, mut dirs) = (BTreeMap::new(), vec![self.path.clone()]);
+        while let Some(dir) = dirs.pop() {
+            for entry in fs::read_dir(dir)? {
+                let entry = entry?;
+                match entry.metadata()? {
+                    found if found.is_dir() => dirs.push(entry.path()),
+                    found => drop(lengths.insert(found.ino(), found.len())),
+                }
+            }
+        }
+        Ok(lengths.values().sum())
+    }
+
     /// Everything, synced or not.
     pub fn copy(&mut self) -> io::Result<Image> {
         self.image(|_, cached| cached)

@@ -36,6 +36,8 @@ pub enum Syncing {
 
 struct State {
     disk: Disk,
+    /// `None` for a disk that never fills.
+    disk_bytes: Option<u64>,
     syncing: Syncing,
     /// Dropped when `syncing` changes, which frees the tasks that wait for a slow disk.
     slowed: Vec<oneshot::Sender<()>>,
@@ -48,6 +50,12 @@ enum Power {
     Failing(u32),
     /// The process has yet to end, but nothing that it does counts.
     Off,
+}
+
+impl State {
+    fn used_bytes(&self) -> u64 {
+        self.disk.used_bytes().expect("the files are readable")
+    }
 }
 
 impl Syncing {
@@ -63,7 +71,13 @@ impl Machine {
         std::fs::create_dir_all(dir).expect("the run's folder is writable");
         let disk = Disk::open(dir).expect("the run's folder is readable");
         let mut states = STATES.lock();
-        states.push(State { disk, syncing: Syncing::NORMAL, slowed: Vec::new(), power: Power::On });
+        states.push(State {
+            disk,
+            disk_bytes: None,
+            syncing: Syncing::NORMAL,
+            slowed: Vec::new(),
+            power: Power::On,
+        });
         assert!(states.len() < MACHINES_MAX, "there are too many machines");
         NAMES[states.len()]
             .get_or_init(|| dir.file_name().unwrap_or_default().display().to_string());
@@ -138,6 +152,12 @@ impl Machine {
         self.wake();
     }
 
+    /// Gives its disk a size that leaves so many bytes free, or lifts the limit. A sync fails while the files exceed it.
+    pub fn limit_disk(self, free_bytes: Option<u64>) {
+        let mut state = self.state();
+        state.disk_bytes = free_bytes.map(|free| free + state.used_bytes());
+    }
+
     /// Its files at this instant.
     pub fn copy_disk(self) -> Image {
         self.state().disk.copy().expect("the files are readable")
@@ -165,7 +185,13 @@ pub(super) fn disk_recovers() -> oneshot::Receiver<()> {
     recovered
 }
 
-/// Syncs a file of the current machine. False if its disk fails.
+/// Of the current machine's disk, if that has a size.
+pub(super) fn free_bytes() -> Option<u64> {
+    let state = Some(identity::current()).filter(|it| *it != Machine::OUTSIDE)?.state();
+    Some(state.disk_bytes?.saturating_sub(state.used_bytes()))
+}
+
+/// Syncs a file of the current machine. False if its disk fails or is full.
 pub(super) fn sync(file: RawFd) -> bool {
     let machine = identity::current();
     if machine == Machine::OUTSIDE {
@@ -189,4 +215,5 @@ pub(super) fn sync(file: RawFd) -> bool {
         state.disk.sync(file).expect("the files are readable");
     }
     state.syncing != Syncing::Fails
+        && state.disk_bytes.is_none_or(|size| state.used_bytes() <= size)
 }

@@ -57,7 +57,7 @@ impl Host for SimulatedHost {
     }
 
     fn disk_bytes(&self) -> u64 {
-        DISK_BYTES
+        machine::free_bytes().unwrap_or(DISK_BYTES)
     }
 
     fn memory_bytes(&self) -> u64 {

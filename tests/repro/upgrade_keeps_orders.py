@@ -20,8 +20,8 @@ def roll(c, program):
         c.start(name)
         c.ready(*c.running)
     c.trading()
-    if program != NEW and MEMBERS == 1:
-        # To 0.6.0 the restart of a lone sequencer is a break.
+    if BEFORE != NEW and MEMBERS == 1:
+        # To 0.6.0 the restart of a lone sequencer is a break. Nor does it vouch to a lone ledger that has restarted.
         c.operator("orders", "resume")
 
 

@@ -13,8 +13,9 @@ use veil_market::{Cause, ExchangeId, OrderId, Pair};
 use super::checking::Said;
 use super::engine::{Caller, DISK_PATIENCE, Engine};
 use super::error::TradeError;
-use super::messages::{Arrival, CallersFeed, Event, Present, Question, Replied, Reply};
-use super::ordering::random_name;
+use super::messages::{
+    Arrival, CallersFeed, Event, Present, Question, Replied, Reply, random_name,
+};
 use super::views::{Pulse, Reach};
 use super::workload::Workload;
 

@@ -222,3 +222,8 @@ macro_rules! ask {
     };
 }
 pub(super) use ask;
+
+/// A request id for a call that nobody will repeat.
+pub(super) fn random_name() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}

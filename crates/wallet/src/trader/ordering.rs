@@ -14,7 +14,7 @@ use super::dates::{date_in, log_time};
 use super::error::TradeError;
 use super::handle::Trader;
 use super::invocation::Invocation;
-use super::messages::{Called, Question, Reply};
+use super::messages::{Called, Question, Reply, random_name};
 use super::requests::{Cancel, OrderRequest, ReplaceRequest};
 use super::views::Order;
 use crate::mandate::Grant;
@@ -391,10 +391,6 @@ fn turned_away(summary: &Summary) -> Option<Cause> {
             | Upgraded
     );
     (summary.traded.fills == 0 && !summary.has_stood && !ran_its_course).then_some(cause)
-}
-
-pub(super) fn random_name() -> String {
-    format!("{:032x}", rand::random::<u128>())
 }
 
 pub(super) fn millis(span: Duration) -> u64 {

@@ -77,6 +77,8 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [clock-going-back](clock-going-back.md) | How does a wallet follow a log whose clock a rebuild has taken back? | A reply to its own request names the current era | Reasoned | |
 | [failed-orders](failed-orders.md) | When may an order that meets an overload be `failed`? | Only if its request id is known to be new | Reasoned | |
 | [steady-clock](steady-clock.md) | What does a replica do when its clock steps? | It counts on by the uptime | Reasoned | |
+| [dates-of-calls](dates-of-calls.md) | What date does a call get? | That of its arrival, by bounds on the log's clock | Reasoned | |
+| [unjudged-fills](unjudged-fills.md) | What may depend on a fill that the log has yet to judge? | No price, trigger or answer | Reasoned | |
 
 ## The ledger's rules
 
@@ -146,6 +148,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [one-sync](one-sync.md) | How does a commit take one sync, and still tell damage from a torn write? | A ring with two copies | Measured | |
 | [confirmed-votes](confirmed-votes.md) | What keeps a paused candidate from winning with forgotten votes? | A second round, which asks for each voter's incarnation | Reasoned | |
 | [cold-parts-of-other-histories](cold-parts-of-other-histories.md) | What becomes of cold parts of a history that was given up? | They are kept apart, and one replay checks the links | Reasoned | |
+| [unvouched-starts](unvouched-starts.md) | Do orders outlast a stop of the whole cluster? | They are suspended, and the operator may resume them | Reasoned | |
 
 ## Wallets and exchanges
 
@@ -182,6 +185,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [python-client](python-client.md) | How does a CCXT script trade? | One body for CCXT's two forms | Reasoned | |
 | [failed-payments](failed-payments.md) | Which outcomes use up a payment's request id? | Only `done` | Reasoned | |
 | [complete-streams](complete-streams.md) | What does a list or a stream do when it cannot be complete? | It says so | Reasoned | |
+| [page_records](page_records.md) | Where does the page keep a call? | In one encrypted record, which names its chain | Reasoned | |
 
 ## Operating, testing and measuring
 
@@ -218,6 +222,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [quick-gate](quick-gate.md) | What must every change pass? | The tests that guard data and payments, with a stand-in for most proofs | Measured | |
 | [before-speed-work](before-speed-work.md) | Where does a trade's time go at 5,000 a second on one exchange? | None: it is the point of comparison | Measured | |
 | [where-time-goes](where-time-goes.md) | What limits 30,000 trades a second on separate machines? | None: it says what to speed up | Measured | |
+| [recovery-plan](recovery-plan.md) | What may a recovery give up? | Only what its one plan names | Reasoned | |
 
 ## Reviews
 

@@ -15,6 +15,7 @@ use veil_protocol::{HeldNote, Seed};
 use veil_rpc::NodeUrl;
 use veil_wallet::{OwnedNote, Phrase, Purse, Rollup, recover_all};
 
+use crate::blocking::off_runtime;
 use crate::brokerage::{Brokerage, Route, Venues};
 use crate::checks::{Model, Payer, Settled, count_exact};
 use crate::crowd::Crowd;
@@ -229,10 +230,4 @@ impl<'a> Run<'a> {
 
 fn deposits_of(purse: &Purse) -> (Seed, Vec<HeldNote>) {
     (purse.seed().clone(), purse.notes().iter().map(OwnedNote::held_note).collect())
-}
-
-pub(crate) async fn off_runtime<T: Send + 'static>(
-    work: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> io::Result<T> {
-    tokio::task::spawn_blocking(work).await?
 }

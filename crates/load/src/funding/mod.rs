@@ -15,7 +15,7 @@ use veil_protocol::{Height, Note};
 use veil_wallet::{Purse, Rollup};
 
 pub(crate) use self::deposits::Deposits;
-use crate::run::off_runtime;
+use crate::blocking::off_runtime;
 use crate::{Error, Phase, Progress};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);

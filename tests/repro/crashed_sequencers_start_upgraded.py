@@ -9,7 +9,9 @@ NEW = lib.VEIL
 def scenario():
     use(OLD)
     with fleet(sequencer=3, exchange=1) as c:
-        alice, bob, carol = c.funded(alice="2 ETH 1 FEE", bob="5000 USDC 1 FEE", carol="2 ETH 1 FEE")
+        alice, bob, carol = c.funded(
+            alice="2 ETH 1 FEE", bob="5000 USDC 1 FEE", carol="2 ETH 1 FEE"
+        )
         carol("sell", 2, "ETH/USDC", "--price", 2000)
         daemon, sequencers, bought = Daemon(bob), c.named("sequencer"), []
 

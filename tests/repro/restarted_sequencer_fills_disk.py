@@ -30,7 +30,9 @@ def scenario():
             c.ready(name)
             flags = "--rate", 10, "--traders", 12_000, "--seconds", 1
             veil("load", "--cluster", c.dir, "--out", c.scratch / "load", *flags, timeout=300)
-            snapshot = lambda: {path: path.stat().st_size for path in data.rglob("snapshots/*/live")}
+            snapshot = lambda: {
+                path: path.stat().st_size for path in data.rglob("snapshots/*/live")
+            }
             earlier = snapshot()
             until(lambda: snapshot().keys().isdisjoint(earlier), "snapshot", 60, 0.5)
 

@@ -3,7 +3,7 @@
 //! Anyone can send false ones, and their stages depend on the amounts that they have met. So whatever
 //! waits for them goes by their tickets alone, and its wait shows nothing.
 
-use veil_market::RowId;
+use veil_market::{Pair, RowId};
 
 use crate::book::Book;
 use crate::order::Order;
@@ -22,6 +22,10 @@ impl Book {
         {
             queue.arriving[order.side()].remove(&order.listing());
         }
+    }
+
+    pub(crate) fn has_arrivals(&self, pair: Pair) -> bool {
+        self.queues[&pair].arriving.iter().any(|side| !side.is_empty())
     }
 
     /// Those on the other side that accept the price of `order`.

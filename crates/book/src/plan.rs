@@ -101,6 +101,8 @@ impl Book {
             && !self.is_hurried(taker);
         let walk = |view| self.walk(taker, view, waits);
         let plan = match taker.unconfirmed {
+            // A stop comes after orders that may be false. It waits for them whatever they have met.
+            None if taker.is_triggering && self.has_arrivals(taker.pair()) => None,
             // Only an order that enters again can find a match ahead of it that may be false.
             None => Some(walk(View::Confirmed)).filter(|plan| !plan.meets_speculation),
             // Only one match of a false taker can be undone.

@@ -153,6 +153,23 @@ fn no_free_answer_or_its_time_shows_what_a_false_taker_has_left() {
 }
 
 #[test]
+fn the_time_of_a_killed_stop_shows_nothing_of_what_a_false_taker_has_met() {
+    let is_killed_at_once = |hidden| {
+        let mut scene = Scene::new();
+        scene.place(scene.maker(1, Sell, hidden, 10));
+        scene.wait(5000);
+        let killed = |id, size| Ticket { is_fill_or_kill: true, ..scene.taker(id, Buy, size, 10) };
+        let [stop, false_taker] = [killed(2, 999), killed(3, 20)];
+        scene.open(Ticket { stop: Some(rate(10)), ..stop });
+        scene.open_false(false_taker);
+        scene.judge(1);
+        scene.judge(usize::MAX);
+        scene.cause(2).is_some()
+    };
+    assert_eq!(is_killed_at_once(15), is_killed_at_once(25));
+}
+
+#[test]
 fn a_sale_gets_no_more_than_its_note_is_sure_to_have_room_for() {
     const COIN: u64 = 1 << 60;
     for (limit, sold, cause) in [(1, 2, Cause::Unfillable), (2, 3, Cause::Filled)] {

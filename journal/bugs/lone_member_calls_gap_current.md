@@ -6,9 +6,11 @@ A model found it on real processes, in release 0.7.0.
 
 **Cause.** A comparison with nobody settled every doubt.
 
-**Fix.** A member with fellows stays in doubt until it has compared with one.
+**Fix.** A member with fellows stays in doubt until it has compared with one, unless no other has led since it last led with all candles.
 
-**Cost.** A lone survivor's candles are not up to date after a restart, or after four seconds with no leader, until another member returns or the others are removed.
+**What failed.** The first fix lacked that exception, and `candles_outlast_members.py` found that a lone survivor was then never up to date after a restart.
+
+**Cost.** A member that was a standby when all stopped, and returns alone, is not up to date until another returns or the others are removed.
 
 **What remains.** Two members that were away together still vouch for each other. Waiting for all would leave candles in doubt whenever one member is down.
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
-use veil_market::{ExchangeId, TABLE_ROWS_MAX, Time};
+use veil_market::{ExchangeId, TABLE_ROWS_MAX, Term, Time};
 use veil_node::LOST_FINAL_BLOCKS;
 use veil_protocol::ChainId;
 
@@ -36,6 +36,8 @@ pub struct Shared {
     pub row_share: AtomicUsize,
     /// The time of the last entry or image that the book has taken, and when it came.
     pub applied: Mutex<Option<(Time, Instant)>>,
+    /// The first and the last of a run of terms. This member has led all but perhaps the first.
+    pub run_of_terms: Mutex<Option<[Term; 2]>>,
     /// Whether it has compared its candles with every member that it can reach, since it started.
     pub has_all_candles: AtomicBool,
     pub counts: Counts,
@@ -83,6 +85,7 @@ impl Shared {
             log_round_trip: Mutex::default(),
             row_share: AtomicUsize::new(TABLE_ROWS_MAX as usize),
             applied: Mutex::default(),
+            run_of_terms: Mutex::default(),
             has_all_candles: AtomicBool::new(false),
             counts: Counts::new(),
         }
@@ -95,6 +98,22 @@ impl Shared {
     /// `None` until it has followed the log.
     pub fn log_time(&self) -> Option<Time> {
         self.applied.lock().map(|(time, heard)| time + heard.elapsed())
+    }
+
+    /// This member has begun a `term`.
+    pub fn note_term(&self, term: Term, previous: Option<Term>) {
+        let mut run = self.run_of_terms.lock();
+        let first = run.filter(|[_, last]| Some(*last) == previous).map(|[first, _]| first);
+        *run = Some([first.or(previous).unwrap_or(term), term]);
+    }
+
+    /// Whether it leads, and no other member has led after the `term` that it led itself.
+    pub fn has_led_since(&self, term: Term) -> bool {
+        let run = *self.run_of_terms.lock();
+        let is_in_run = |[first, last]: [Term; 2]| {
+            term.era == last.era && (first.began..=last.began).contains(&term.began)
+        };
+        self.is_leading() && run.is_some_and(is_in_run)
     }
 
     /// Its usual round trip to the sequencers' leader, while it has a claim there.

@@ -95,6 +95,7 @@ impl Candles {
         };
         leave.run_until_cancelled(keeping).await;
         self.save().await;
+        self.sharing.note_lead().await;
     }
 
     async fn sample(&self) {

@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use veil_api::candles::proto::ShareRequest;
 use veil_api::candles::proto::candles_client::CandlesClient;
-use veil_market::{ExchangeId, Pair, Time};
+use veil_market::{ExchangeId, Pair, Term, Time};
 use veil_rpc::{Channel, Identity, NodeUrl};
 
 use super::candle::{Candle, DAY, HOUR, Minutes};
@@ -75,6 +75,8 @@ struct Standing {
     has_fellows: bool,
     /// Those with which it has finished a comparison since it started.
     compared: Vec<NodeUrl>,
+    /// The last term that it led while it had all candles.
+    led: Option<Term>,
     /// How many of the record's doubts comparisons have settled.
     settled: u64,
 }
@@ -109,6 +111,8 @@ impl Sharing {
     pub async fn run(&self, identity: &Identity, mut urls: watch::Receiver<Vec<NodeUrl>>) {
         // Until the sequencers have listed the members, it cannot know whom to compare with.
         let _ = urls.changed().await;
+        let led = self.record.on_disk(|it| it.with_store(|store| store.last_led())).await;
+        self.standing.lock().led = led.ok();
         let listening = async {
             let mut fellows = Vec::<Fellow>::new();
             loop {
@@ -126,6 +130,7 @@ impl Sharing {
                     tracing::warn!(%error, "cannot copy another member's candles");
                     sleep(RETRY_PAUSE).await;
                 }
+                self.note_lead().await;
             }
         };
         tokio::join!(listening, comparing);
@@ -152,6 +157,17 @@ impl Sharing {
     pub fn is_caught_up(&self) -> bool {
         let standing = self.standing.lock();
         standing.is_in_touch() && standing.settled == self.record.doubts()
+    }
+
+    /// Records that it leads with all candles, so that it can vouch for itself after a restart.
+    pub async fn note_lead(&self) {
+        let term = self.shared.bulletin.borrow().term();
+        let Some(term) = term.filter(|_| self.is_caught_up()) else { return };
+        if self.standing.lock().led.replace(term) != Some(term) {
+            // Without the file it only waits for another member.
+            let _ =
+                self.record.on_disk(move |it| it.with_store(|store| store.note_led(term))).await;
+        }
     }
 
     fn fellow_at(&self, url: &NodeUrl, identity: &Identity) -> Option<Fellow> {
@@ -197,8 +213,9 @@ impl Sharing {
             if standing.settled == doubts && standing.compare_at.is_none_or(|due| now < due) {
                 return Ok(());
             }
-            // The members that do not answer may have what it has missed.
-            if standing.has_fellows && standing.reachable.is_empty() {
+            // The members that do not answer may have sampled while it was away.
+            let has_no_gap = standing.led.is_some_and(|term| self.shared.has_led_since(term));
+            if standing.has_fellows && standing.reachable.is_empty() && !has_no_gap {
                 return Ok(());
             }
             standing.compare_at = Some(now + COMPARE_EVERY);

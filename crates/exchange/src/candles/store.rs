@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_disk::durable::at;
-use veil_market::{Market, Pair, Time};
+use veil_market::{Market, Pair, Term, Time};
 use veil_protocol::Asset;
 
 use super::candle::{Candle, DAY, HOUR, Minutes, minute_of, start_of};
@@ -21,6 +21,8 @@ pub const PERIOD: Minutes = 32 * DAY;
 pub const PERIODS_KEPT: usize = 13;
 /// It holds the format's version.
 const PERIOD_PREFIX: &str = "v1-";
+/// It names the last term that this member led while it had all candles.
+const LED: &str = "led";
 const SLOT_BYTES: usize = 88;
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -225,6 +227,15 @@ impl Store {
         }
         self.swept = Some((today, now));
         Ok(())
+    }
+
+    pub fn last_led(&self) -> io::Result<Term> {
+        borsh::from_slice(&fs::read(self.dir.join(LED))?)
+    }
+
+    pub fn note_led(&self, term: Term) -> io::Result<()> {
+        fs::create_dir_all(&self.dir)?;
+        fs::write(self.dir.join(LED), borsh::to_vec(&term)?)
     }
 
     /// It counts periods and reads no clock, so one that jumps ahead erases no more than one.

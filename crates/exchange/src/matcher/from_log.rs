@@ -144,6 +144,9 @@ impl Matcher {
                     self.arrivals.answer(*id);
                     counts.reject(reason);
                 }
+                Event::Claimed { term, previous, .. } if *term == own_term => {
+                    self.shared.note_term(*term, *previous)
+                }
                 Event::Judged { term, next } if *term == own_term => {
                     self.flight.land(*next, &mut self.shared.overload.lock(), Instant::now())
                 }

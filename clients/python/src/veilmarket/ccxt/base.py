@@ -81,7 +81,7 @@ class Base(BaseExchange):
         self.cursors: OrderedDict[tuple[str | None, int], Cursor] = OrderedDict()
         # The latest orders by their ids, as the bot was last given them.
         self.known_orders: OrderedDict[str, OrderRow] = OrderedDict()
-        # The latest stops' triggers as they were asked for, by their request ids.
+        # The latest stops' triggers as they were asked for, by their orders' ids.
         self.triggers: OrderedDict[str, str] = OrderedDict()
 
     def wallet(self) -> Client:

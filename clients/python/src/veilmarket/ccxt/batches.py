@@ -9,7 +9,7 @@ from ..schemas import BatchResult, CancelCall
 from . import structures
 from .account import id_of
 from .base import Base, Params, Structure, read_params
-from .trading import as_it_stands, check_market, order_call
+from .trading import check_market, order_call, placed
 
 
 async def create_orders(
@@ -17,9 +17,9 @@ async def create_orders(
 ) -> list[Structure]:
     """The `params` hold for every order. One that is refused has the status `rejected`."""
     calls = []
-    for order in orders:
+    options = [{**(params or {}), **(order.get("params") or {})} for order in orders]
+    for order, own in zip(orders, options, strict=True):
         symbol, type, side, amount = (order[it] for it in ("symbol", "type", "side", "amount"))
-        own = {**(params or {}), **(order.get("params") or {})}
         calls.append(
             await order_call(exchange, symbol, type, side, amount, order.get("price"), own)
         )
@@ -28,10 +28,10 @@ async def create_orders(
     trader = await exchange.trader()
     results = await trader.batch([{"place": call} for call in calls])
     return [
-        await as_it_stands(exchange, done)
+        await placed(exchange, done, own)
         if (done := result.get("order"))
         else failure(exchange, result, clientOrderId=str(call["request_id"]), status="rejected")
-        for call, result in zip(calls, results, strict=True)
+        for call, own, result in zip(calls, options, results, strict=True)
     ]
 
 

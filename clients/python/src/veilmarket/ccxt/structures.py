@@ -170,7 +170,7 @@ def order(exchange: Base, row: schemas.OrderRow) -> Structure:
         "timeInForce": next(force for force, holds in forces.items() if holds),
         "side": row["side"],
         "price": row.get("price"),
-        "triggerPrice": exchange.triggers.get(row.get("request_id") or "", row.get("stop")),
+        "triggerPrice": exchange.triggers.get(row["id"], row.get("stop")),
         "amount": shown(exchange, row["amount"]),
         "filled": shown(exchange, filled_of(row)),
         "cost": row["value"],

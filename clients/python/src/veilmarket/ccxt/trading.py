@@ -41,7 +41,7 @@ async def create_order(
 ) -> Structure:
     call = await order_call(exchange, symbol, type, side, amount, price, params)
     trader = await exchange.trader()
-    order = await as_it_stands(exchange, await trader.place(**call))
+    order = await placed(exchange, await trader.place(**call), params)
     # A bot expects neither a new stop nor a cancelled order to have traded, and would not book
     # that. With no status, it fetches the order.
     has_ended = order["info"]["status"] in structures.ENDINGS
@@ -49,6 +49,17 @@ async def create_order(
     if is_unexpected and order["filled"] and (params or {}).get("clientOrderId") is None:
         order["status"] = None
     return order
+
+
+async def placed(exchange: Base, done: DoneOrderDetails, params: Params) -> Structure:
+    """The order that the wallet has taken. A stop keeps its trigger as it was asked for."""
+    given = read_params(params, *OPTIONS)
+    # No price lies between the two. A bot that saw the rounded one would move its stop for ever.
+    if asked := next((given[name] for name in STOPS if name in given), None):
+        exchange.triggers.setdefault(done["id"], decimal("trigger", asked))
+        if len(exchange.triggers) > structures.ORDERS_REMEMBERED:
+            exchange.triggers.popitem(last=False)
+    return await as_it_stands(exchange, done)
 
 
 async def order_call(
@@ -103,11 +114,6 @@ async def order_call(
             call["price"] = signable_price(exchange, call, meant("price", price))
     if stops:
         stop = call["stop"] = exchange.price_on_tick(symbol, stops.pop(), STOP_ROUNDING[side])
-        # No price lies between the two. A bot that saw the rounded one would move its stop for ever.
-        asked = next(given[name] for name in STOPS if name in given)
-        exchange.triggers[str(call["request_id"])] = decimal("trigger", asked)
-        if len(exchange.triggers) > structures.ORDERS_REMEMBERED:
-            exchange.triggers.popitem(last=False)
         if "stopLossPrice" not in given:
             with exchange.wallet().preparing(chosen_id):
                 await check_trigger(exchange, call, Decimal(stop), "stopPrice" in given)

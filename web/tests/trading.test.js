@@ -655,20 +655,67 @@ test("an old call that has taken effect is reported, and one that never arrived 
 
 test("a call outlasts the loss of what the browser had yet to write out", async () => {
   await settle();
-  await page.route("**/orders", (route) =>
-    route.request().method() === "POST" ? route.abort() : route.continue(),
-  );
+  // Only what was flushed to the disk before the call was sent survives.
+  await page.evaluate(() => {
+    const { put } = IDBObjectStore.prototype;
+    IDBObjectStore.prototype.put = function (/** @type {[unknown, IDBValidKey?]} */ ...entry) {
+      const survives = this.transaction.durability === "strict" && !document.body.dataset.sent;
+      return survives ? put.apply(this, entry) : this.get("");
+    };
+  });
+  let posts = 0;
+  await page.route("**/orders", async (route) => {
+    if (route.request().method() !== "POST") return route.continue();
+    if (++posts === 1) await page.evaluate(() => (document.body.dataset.sent = "yes"));
+    return route.abort();
+  });
   await fillInBid("911");
   await button("Buy ETH").click();
-  await shows("#outcomes", "The outcome is unknown");
-  await page.addInitScript(() => location.search === "?killed" && localStorage.clear());
+  await page.locator("body[data-sent]").waitFor();
+  await page.addInitScript(() => {
+    if (location.search !== "?killed") return;
+    localStorage.clear();
+    for (const key of Object.keys(sessionStorage))
+      if (/^(awaited|outcomes) /.test(key)) sessionStorage.removeItem(key);
+    // The browser is back a minute later.
+    const { now } = Date;
+    Date.now = () => now() + 60_000;
+  });
   await page.goto(`${app.printed.api}/?killed`);
-  await shows("#outcomes", /911.*The outcome is unknown/);
+  await shows("#outcomes", /911.*unknown: the page was closed before the wallet answered.*Repeat/);
   await page.unrouteAll({ behavior: "ignoreErrors" });
   await page.goto(`${app.printed.api}/`);
   await repeatUntil(/911.*The order is open/);
   assert.deepEqual(await openPrices(), ["911"]);
   await cancelAll();
+});
+
+test("a page that cannot read its saved calls only cancels, and shows them once it can", async () => {
+  await settle();
+  await fillInBid("916");
+  await button("Buy ETH").click();
+  await shows("#outcomes", /916.*The order is open/);
+  const call = { path: "/withdraw", body: { amount: "4", asset: "USDC" } };
+  await plant({ id: "hid", source: "hid", title: "hid", call, repeatUntil: 0, doubt: "it is old" });
+  await page.addInitScript(() => {
+    if (location.search !== "?full") return;
+    indexedDB.open = () => {
+      throw new DOMException("The disk is full", "QuotaExceededError");
+    };
+  });
+  await page.goto(`${app.printed.api}/?full`);
+  await shows("#alerts", "cannot read this page's saved actions");
+  await shows("#freshness", "Live");
+  assert.equal(await page.locator("#place").getAttribute("aria-disabled"), "true");
+  await cancelAll();
+  assert.deepEqual(await openPrices(), []);
+  assert.doesNotMatch(await page.locator("#outcomes").innerText(), /Another tab/);
+  await page.evaluate(() => Reflect.deleteProperty(indexedDB, "open"));
+  await shows("#outcomes", /hid.*it is old/);
+  await page.locator("#place[aria-disabled=false]").waitFor();
+  await page.goto(`${app.printed.api}/`);
+  await button("Forget it").click();
+  await button("Forget it").waitFor({ state: "hidden" });
 });
 
 test("a killed browser does not bring a refused call back", async () => {

@@ -8,8 +8,10 @@ import {
   discard,
   end,
   followRecords,
-  hasRecords,
+  hasRead,
+  isUnreadable,
   isUnstored,
+  needsSync,
   openCalls,
   save,
   sync,
@@ -27,9 +29,6 @@ import { changed, state, waitingWithdrawal } from "./state.js";
 const REPEAT_FOR_MS = 30_000;
 const REPEAT_EVERY_MS = 1000;
 const ASK_EVERY_MS = 3000;
-
-/** Whether the saved calls have been read. */
-let isReady = false;
 
 /** The ids of the calls that this tab is sending, or waits for another tab to send. @type {Set<string>} */
 export const running = new Set();
@@ -49,10 +48,13 @@ async function stillOpen(id) {
   return isRead || isUnstored(id) || open?.call.path === "/cancel" ? open : undefined;
 }
 
-/** @param {string} source */
+/**
+ * Of all calls, only a cancel is safe while the saved ones are not known.
+ * @param {string} source
+ */
 export const maySend = (source) =>
   state.link === "live" &&
-  isReady &&
+  (hasRead() || (isUnreadable() && source.startsWith("cancel "))) &&
   !starting.has(source) &&
   !openCalls().some((open) => open.source === source);
 
@@ -234,13 +236,12 @@ function resume() {
     // If no doubt is saved, its first attempt may still be under way in another tab.
     if (!doubt || Date.now() < repeatUntil) void withLock(id, () => persist(id));
   }
-  collect();
-  isReady = true;
+  if (hasRead()) collect();
   changed();
 }
 
 void followRecords(resume).then(() => {
-  // A write may have failed, or its tab may have died before it told the others.
-  setInterval(() => hasRecords() && sync(), ASK_EVERY_MS);
+  // A sync may have failed, or a tab may have died before it told the others.
+  setInterval(() => needsSync() && sync(), ASK_EVERY_MS);
   return awaitOutcomes();
 });

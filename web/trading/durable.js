@@ -20,6 +20,8 @@ let prefix = "";
 /** @type {IDBDatabase | undefined} */
 let database;
 let onSynced = () => {};
+let wasRead = false;
+let hasFailed = false;
 const tabs = new BroadcastChannel("veil-calls");
 
 /** @returns {Promise<IDBDatabase>} */
@@ -57,6 +59,7 @@ async function transact(changes, start) {
 }
 
 async function writeAndRead() {
+  if (!wasRead) await adoptEarlier();
   const changes = [...unstored];
   /** @type {[string, string | null][]} */
   const sealed = [];
@@ -67,6 +70,7 @@ async function writeAndRead() {
   for (const [key, text] of entries)
     read.set(key, (key.endsWith(END) && stored.get(key)) || (await unseal(text)));
   stored = read;
+  wasRead = true;
   for (const [key, record] of changes) if (unstored.get(key) === record) unstored.delete(key);
   for (const [key, record] of stored) {
     if ("outcome" in record && record.at + END_KEPT_FOR_MS < Date.now())
@@ -82,6 +86,10 @@ export const sync = () =>
   (lastSync = lastSync
     .then(writeAndRead)
     .catch(() => false)
+    .then((isDone) => {
+      hasFailed = !isDone;
+      return isDone;
+    })
     .finally(onSynced));
 
 /** @param {string} id */
@@ -103,7 +111,13 @@ export const openCalls = () =>
 export const isUnstored = (id) => unstored.has(prefix + id) || unstored.has(prefix + id + END);
 
 /** Whether a later sync may have anything to do. */
-export const hasRecords = () => stored.size + unstored.size > 0;
+export const needsSync = () => hasFailed || stored.size + unstored.size > 0;
+
+/** Until then, a call that seems to have no record may still be open. */
+export const hasRead = () => wasRead;
+
+/** A browser that starts with a full disk cannot even open its database. */
+export const isUnreadable = () => hasFailed && !wasRead;
 
 /** @param {Saved} open */
 export function save(open) {
@@ -139,8 +153,6 @@ async function adoptEarlier() {
  */
 export async function followRecords(listener) {
   prefix = `${await storageName} `;
-  // Without a database the page can still cancel.
-  await adoptEarlier().catch(() => {});
   onSynced = listener;
   tabs.onmessage = sync;
   await sync();

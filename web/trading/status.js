@@ -4,7 +4,7 @@ import { byId, el, show } from "../shared/dom.js";
 import { post } from "./api.js";
 import { forget, maySend, repeat, running } from "./calls.js";
 import { all, button, keyed, onPress } from "./controls.js";
-import { openCalls } from "./durable.js";
+import { isUnreadable, openCalls } from "./durable.js";
 import { clock, sentence } from "./format.js";
 import { dismiss, outcomes, tell } from "./outcomes.js";
 import { changed, state, waitingWithdrawal } from "./state.js";
@@ -47,6 +47,12 @@ function suspended() {
   return [el("p.alert.bad", text)];
 }
 
+function unreadable() {
+  const text =
+    "The browser cannot read this page's saved actions, perhaps as its disk is full. An earlier action may have taken effect. Until it can, the page only cancels.";
+  return isUnreadable() ? [el("p.alert.bad", text)] : [];
+}
+
 function alerts() {
   if (state.link === "locked") {
     return [
@@ -77,7 +83,7 @@ function alerts() {
     );
   const mode = limits().map((text) => el("p.alert.calm", text));
   const warnings = [...texts, ...interrupted()].map((text) => el("p.alert.warn", text));
-  return [...suspended(), ...mode, ...warnings];
+  return [...unreadable(), ...suspended(), ...mode, ...warnings];
 }
 
 /** @param {Saved} open */

@@ -56,7 +56,7 @@ impl Recent {
     }
 
     pub fn drop_after(&mut self, time: Time) {
-        self.entries.retain(|_, entry| entry.candle.last_sample() <= time);
+        self.entries.retain(|_, entry| entry.candle.last_sample().date() <= time.date());
     }
 
     /// Forgets the `saved` candles, unless they are fresh or have changed since.

@@ -194,7 +194,7 @@ impl Store {
                     let joined = slot.map_or(*candle, |slot| slot.candle.join(*candle));
                     *slot = Some(Slot::of_minute(joined)?);
                     if let Some((_, latest)) = &mut self.swept {
-                        *latest = candle.last_sample().max(*latest);
+                        *latest = candle.last_sample().date().max(*latest);
                     }
                 }
                 hour.write(&file, &slots)?;
@@ -208,11 +208,13 @@ impl Store {
     /// Drops the minutes of today and tomorrow that have a sample after `now`, before real ones are
     /// joined to them. Later days stay until their turn, so a clock that is far behind erases little.
     pub fn drop_after(&mut self, now: Time) -> io::Result<()> {
+        // Setting the date back starts a later cycle, so only dates show what lies ahead.
+        let now = now.date();
         let today = start_of(minute_of(now), DAY);
         if self.swept.is_some_and(|(day, latest)| day == today && latest <= now) {
             return Ok(());
         }
-        let is_future = |slot: &Slot| slot.candle.last_sample() > now;
+        let is_future = |slot: &Slot| slot.candle.last_sample().date() > now;
         for day in [today, today + DAY] {
             for pair in self.pairs(day)? {
                 let Some(file) = self.open(pair, day)? else { continue };

@@ -4,8 +4,8 @@
 //! library, checks each receipt against the ledger, and rebuilds every trader's balances from their
 //! phrase to compare with a plain model. `docs/spec/traffic.md` describes the files that it writes.
 
-pub mod blocking;
-mod brokerage;
+mod blocking;
+pub mod brokerage;
 mod checks;
 mod crowd;
 mod error;

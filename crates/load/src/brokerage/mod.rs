@@ -109,6 +109,15 @@ impl Brokerage {
         }
     }
 
+    /// Waits until `find` finds something at the trader's desk.
+    pub async fn until<T: Send + 'static>(
+        &self,
+        trader: Trader,
+        find: impl FnMut(&mut Session) -> Option<T> + Send + 'static,
+    ) -> T {
+        self.work(trader, |session| session.until(find)).await.await
+    }
+
     /// Passes on the receipts of the splits and merges since the last call.
     pub(crate) fn report_moves(&self, events: &Events) {
         let moves = std::mem::take(&mut *self.office.moves.lock());

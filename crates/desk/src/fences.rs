@@ -34,8 +34,8 @@ impl Fences {
             let later = self.0.range((date + Duration::from_micros(1), None)..);
             later.filter(|((_, swept), _)| swept.is_none_or(|swept| swept == market))
         };
-        let done = since(date).filter(|(_, heard)| heard.is_some_and(|heard| heard <= given));
-        let date = done.last().map_or(date, |((at, _), _)| *at);
+        let done = since(date).rfind(|(_, heard)| heard.is_some_and(|heard| heard <= given));
+        let date = done.map_or(date, |((at, _), _)| *at);
         let own = since(date).take_while(|(_, heard)| listening && heard.is_some());
         own.last().map_or(date, |((at, _), _)| *at)
     }

@@ -71,3 +71,12 @@ fn an_order_that_no_exchange_has_matched_is_not_called_open_early() {
         assert_eq!((sale.status, sale.has_stood), (Status::Ended(Some(Cause::SelfTrade)), false));
     }
 }
+
+#[test]
+fn a_folder_that_has_missed_the_word_that_an_order_rests_asks_its_exchange() {
+    let (mut world, alice, _) = scene();
+    place(&mut world, alice, "ask", limit(Sell, 1, 2000));
+    let phone = world.restore_phrase(alice);
+    let repeat = world.ask(phone, "ask", Wish::Place(limit(Sell, 1, 2000)));
+    assert!(done(&repeat.outcome).has_stood && repeat.after < ms(1500));
+}

@@ -339,6 +339,15 @@ impl Order {
         }
     }
 
+    /// Its [`Self::room`], cut to what a sale may get if it `gets` this for each unit.
+    pub fn room_at(&self, used: Usage, gets: Rate) -> u64 {
+        let fitting = match self.ticket.order.side {
+            Side::Sell => gets.inverse().value(self.may_get(used), Side::Buy),
+            Side::Buy => u128::MAX,
+        };
+        self.room(used).min(fitting.try_into().unwrap_or(u64::MAX))
+    }
+
     /// Whether it can make no more fills after `used`.
     pub fn is_used_up(&self, used: Usage, rules: &Rules) -> bool {
         self.room(used) == 0 || self.unfit_remainder(used, rules).is_some()
@@ -358,12 +367,15 @@ impl Order {
     /// Why the remainder after `used` may not rest. An order that has not traded stays, whatever
     /// has become of the rules.
     pub fn unfit_remainder(&self, used: Usage, rules: &Rules) -> Option<Cause> {
-        let rest = LimitOrder { size: self.room(used), price: self.price(), ..self.ticket.order };
-        if used.fills == 0 || rest.size == 0 {
+        if used.fills == 0 || self.room(used) == 0 {
             return None;
         }
+        let price = self.price();
+        let rest = LimitOrder { size: self.room_at(used, price), price, ..self.ticket.order };
         let too_small = self.too_small(used);
-        if rest.size < rest.price.lot() && (too_small == Cause::Dust || rest.total().is_err()) {
+        if rest.size == 0
+            || (rest.size < price.lot() && (too_small == Cause::Dust || rest.total().is_err()))
+        {
             Some(too_small)
         } else {
             (used.fills > self.spared_fills && rules.is_dust(&rest)).then_some(Cause::BelowLeast)

@@ -1,7 +1,7 @@
 //! What one taker would get from the listed orders. Planning changes nothing.
 
 use veil_market::{
-    Cause, Kind, MAKER, MATCH_FILLS_MAX, MakerFill, Meeting, Offer, Rate, RowId, Rules, Side, TAKER,
+    Cause, Kind, MAKER, MATCH_FILLS_MAX, MakerFill, Meeting, Offer, Rate, RowId, Rules, TAKER,
 };
 use veil_protocol::{Fee, Price};
 
@@ -280,12 +280,6 @@ fn meeting(maker: &Order, mut offers: [Offer; 2]) -> Meeting {
     Meeting::of(offers, wants)
 }
 
-/// A sale is cut to what its note is sure to have room for, if it `gets` this for each unit.
 fn offer(order: &Order, used: Usage, gets: Rate) -> Offer {
-    let (side, mut room) = (order.ticket.order.side, order.room(used));
-    if side == Side::Sell {
-        let fitting = gets.inverse().value(order.may_get(used), Side::Buy);
-        room = room.min(fitting.try_into().unwrap_or(u64::MAX));
-    }
-    Offer { side, room, limit: order.limit }
+    Offer { side: order.ticket.order.side, room: order.room_at(used, gets), limit: order.limit }
 }

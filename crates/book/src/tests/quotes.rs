@@ -185,3 +185,17 @@ fn a_delegate_is_told_what_its_ended_quote_had_traded() {
     let told = scene.notices.last();
     assert!(matches!(told, Some(FromExchange::Stated { revision: 3, filled: 20, .. })));
 }
+
+#[test]
+fn a_quote_whose_note_may_have_no_more_room_is_not_shown() {
+    const COIN: u64 = 1 << 60;
+    let mut scene = Scene::new();
+    scene.open(scene.quote(1, Sell, 4, COIN));
+    scene.set(1, 1, 3 * COIN, 4);
+    scene.settle();
+    scene.place(scene.taker(2, Buy, 1, 3 * COIN));
+    assert_eq!(scene.prices(), [None, Some(3 * COIN)]);
+    scene.place(scene.taker(3, Buy, 1, 3 * COIN));
+    assert_eq!(scene.log.trades.len(), 2);
+    assert_eq!((scene.prices(), scene.cause(1)), ([None, None], None));
+}

@@ -52,7 +52,7 @@ impl Desk {
             Some(_) if order.left() == 0 && order.awaits_share_of_fills() => false,
             Some(_) => {
                 order.has_outgrown_row()
-                    || self.runs_out_of_steps(order)
+                    || self.wears_out_row(order)
                     || (order.lacks_guard() && self.can_replace_unasked(order))
             }
         };
@@ -92,9 +92,16 @@ impl Desk {
                 let terms = LimitOrder { size, ..order.wanted.order };
                 // The fees that the old stop holds are not available, and so not in the usual share.
                 let held = if order.awaits_stop() { old.fills_paid() } else { 0 };
-                self.draft_replacement(old, terms, self.fills_to_pay(order).max(held))
+                let (old, fills) = (old.id, self.fills_to_pay(order).max(held));
+                self.make_room_to_replace(old, &terms, fills)?;
+                self.draft_replacement(
+                    self.orders.get(old).expect("it was just read"),
+                    terms,
+                    fills,
+                )
             }
         };
+        let order = self.orders.get(id).expect("it was just read");
         // The notes may be out of date, so an order gets one try on them as they are.
         let is_ahead = self.search.finished == 0 && order.row.is_none();
         if is_ahead && (draft.is_err() || order.work.signings > 0) {

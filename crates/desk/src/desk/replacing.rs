@@ -67,12 +67,35 @@ impl Desk {
         self.draft_on_row(old, terms, fills, if is_worn { Purpose::Leave } else { Purpose::Keep })
     }
 
-    pub(super) fn runs_out_of_steps(&self, order: &Order) -> bool {
+    /// One move cannot both bring a note funds and take its proceeds away. So if a replacement with
+    /// these `terms` needs both, it waits while the `old` order is signed again, and emptied.
+    pub(super) fn make_room_to_replace(
+        &mut self,
+        old: OrderId,
+        terms: &LimitOrder,
+        fills: u64,
+    ) -> Result<(), Obstacle> {
+        let order = self.orders.get(old).expect("the caller found it");
+        let need = self.need_of(order, terms, fills);
+        let lacks_both = self.note_of(order).is_some_and(|kept| {
+            let balances = &kept.held.note.balances;
+            !need.has_room_in(balances) && !Need { room: None, ..need }.is_met_by(balances)
+        });
+        if !lacks_both || !self.can_replace_unasked(order) {
+            return Ok(());
+        } else if self.search.finished == 0 {
+            return Err(Obstacle::Away);
+        }
+        self.replace_unasked(old, Purpose::Free(terms.assets().1))?;
+        Err(Obstacle::Busy)
+    }
+
+    pub(super) fn wears_out_row(&self, order: &Order) -> bool {
         let Some((row, kept)) = order.open_row().zip(self.note_of(order)) else { return false };
         let is_low = row.last_step < kept.step() + STEPS_LOW
             && !order.awaits_stop()
             && order.fills_max.is_none();
-        (kept.is_worn() || is_low || self.rests_on_takers_row(order))
+        (kept.is_worn() || is_low || order.runs_out_of_room() || self.rests_on_takers_row(order))
             && self.can_replace_unasked(order)
     }
 

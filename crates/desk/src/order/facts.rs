@@ -5,6 +5,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{
     Cause, Kind, LimitOrder, Market, OrderId, Rate, Row, Side, TICKET_LIFETIME, Ticket, Time,
+    sale_room,
 };
 use veil_protocol::{Asset, PublicKey, Salt, Slot};
 
@@ -410,6 +411,19 @@ impl Order {
             && self.row_fills_left() == self.fills_left()
             && !row.is_suspended;
         !allows && !quote.is_settled
+    }
+
+    /// Whether a sale's proceeds have left its row too little of the [`sale_room`] for the rest, at the
+    /// price where it stands. Its exchange would stop there, and the next row has all of its own room.
+    pub fn runs_out_of_room(&self) -> bool {
+        let Some((row, run)) = self.open_row().zip(self.run) else { return false };
+        let signed = row.ticket.order;
+        if signed.side == Side::Buy || run.salt != row.salt || run.traded.got.amount == 0 {
+            return false;
+        }
+        let room = sale_room(give_and_get(&signed, signed.size).1.amount);
+        let price = self.work.quote.as_ref().map_or(signed.price, |quote| quote.price);
+        price.value(self.left(), Side::Sell) > room.saturating_sub(run.traded.got.amount).into()
     }
 
     /// The terms that its funds must cover: its row's, unless it is to get another.

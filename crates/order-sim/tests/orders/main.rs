@@ -23,6 +23,7 @@ mod pipelining;
 mod placing;
 mod quotes;
 mod races;
+mod room;
 mod scene;
 mod sealing;
 mod seeds;

@@ -8,6 +8,6 @@ A model found it on real processes, in release 0.7.0.
 
 **Fix.** The desk asks for the room of [`full_note_probes_size`](full_note_probes_size.md), and a replacement first moves its proceeds out if it lacks that.
 
-**What remains.** A sale stops early if it would bring in over 2^63 units and over twice its total. By reading, a `replace` that needs both more funds and more room is declined, and leaves the old order. [A quote](full_note_ends_quote.md) takes two moves for that.
+**What remains.** A sale stops early if it would bring in over 2^63 units and over twice its total. [A `replace`](larger_replace_lacks_room.md) or [a quote](full_note_ends_quote.md) that needs both more funds and more room takes two moves.
 
 **Test.** `better_price_refuses_sale.py`.

@@ -15,3 +15,5 @@ A date can be wrong in both directions. One that is too late passes a cancel. On
 | Count sweeps in each ticket | It needs a format level, and would refuse an idle device's next order |
 
 The simulator's devices now pause and sleep, and it judges a ticket by when its call truly came. On the old desk, that also made seed 2211 trade an order after its cancel was done.
+
+Of about 1,100 further seeds, one is open and untraced. In seed 299, at format level 1, a ticket opened after a restore although it was dated before a sweep that the restore had lost. Only level 3 refuses a ticket that is dated before its era.

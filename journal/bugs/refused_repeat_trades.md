@@ -12,4 +12,4 @@ A model found it on real processes, in 0.7.0.
 
 **Not done.** The wallet still words the refusal from the desk's summary. The simulator checks that summary's end, which the refusal rests on.
 
-**Test.** `tests/repro/refused_repeat_trades.py`. The simulator has the tests in `between_rows.rs`, and every seed fails if an order trades after any device has shown it as ended.
+**Test.** `tests/repro/refused_repeat_trades.py`. The simulator has the tests in `between_rows.rs`, and every seed fails if an order trades after any device has shown it as ended. [Quotes are left out](ended_quote_goes_on.md).

@@ -1,6 +1,6 @@
 //! No folder takes silence for an order's outcome.
 
-use veil_desk::{Status, Wish};
+use veil_desk::{Quote, Status, Wish};
 use veil_market::Cause;
 use veil_market::Side::{Buy, Sell};
 use veil_order_sim::wishes::*;
@@ -79,4 +79,21 @@ fn a_folder_that_has_missed_the_word_that_an_order_rests_asks_its_exchange() {
     let phone = world.restore_phrase(alice);
     let repeat = world.ask(phone, "ask", Wish::Place(limit(Sell, 1, 2000)));
     assert!(done(&repeat.outcome).has_stood && repeat.after < ms(1500));
+}
+
+/// This bug is open: see `journal/bugs/ended_quote_goes_on.md`.
+#[test]
+#[should_panic(expected = "the quote is open again")]
+fn a_quote_that_another_device_has_shown_as_ended_stays_so() {
+    let (mut world, alice, bob) = scene();
+    let phone = world.restore_phrase(alice);
+    let asking = |at| set([("ask", Some(Quote { fills: Some(1), ..quote(Sell, 1, at) }))]);
+    let ask = done(&parts(world.ask(alice, "first", asking(2000)))[0]);
+    world.set_distance(alice, ms(100));
+    world.call(alice, "second", asking(2010));
+    place(&mut world, bob, "take", immediate(Buy, 1, 2000));
+    world.run(ms(50));
+    assert!(matches!(status(&world, phone, &ask), Status::Ended(_)));
+    world.run(ms(3000));
+    assert!(matches!(status(&world, phone, &ask), Status::Ended(_)), "the quote is open again");
 }

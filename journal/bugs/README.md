@@ -800,6 +800,7 @@ These are in the order of their files' names.
 - [A setting that sold out was refused](sold_setting_called_refused.md)
 - [A repeated `cluster add` made more replicas if its lines were in another order](sorted_hosts_add_twice.md)
 - [Spare funds cannot be used while their order's exchange is down](spare_funds_at_silent_exchange.md)
+- [A stop that had had its fills held its funds for ten seconds](spent_stop_locks_funds.md)
 - [A member that was once paused ended a connected trader's orders](stale_guard_ends_orders.md)
 - [A starting sequencer's old height ended resting orders](stale_height_ends_orders.md)
 - [One stalled download may have left a prover with one slot](stall_shrinks_prover.md)
@@ -925,6 +926,7 @@ These are in the order of their files' names.
 - [A daemon that wakes from a pause fires its timer early](woken_daemon_dates_calls_early.md)
 - [A daemon that had been frozen said `up_to_date` before it had caught up](woken_daemon_says_up_to_date.md)
 - [A daemon that woke showed an old price](woken_daemon_shows_old_price.md)
+- [A woken leader vouches for a stop that it slept through](woken_leader_vouches_for_stop.md)
 - [A replica that hung through a `trust-disk` kept its state under the new log](woken_ledger_forks_chain.md)
 - [A prover escaped its bar by taking a new name](wrong_proof_under_new_name.md)
 - [Sequencers on a young backup took trades though they had lost receipts](young_backup_lacks_receipt.md)

@@ -66,7 +66,9 @@ impl Desk {
 
     /// Brings the indexes up to date with the order, and returns it to its place.
     pub(super) fn put_back(&mut self, mut order: Box<Order>) {
-        let name = order.row.as_ref().map(|row| row.ticket.note);
+        // Only another folder could sign a next row, and this one's orders must not wait for that.
+        let is_done_here = order.has_lacked_fees() && !order.has_rest() && !order.lacks_fills();
+        let name = order.row.as_ref().filter(|_| !is_done_here).map(|row| row.ticket.note);
         self.set_claim(&mut order, name);
         let (committed, spare) = self.funds_of(&order);
         self.orders.set_funds(&mut order, committed, spare);

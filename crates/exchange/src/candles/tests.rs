@@ -120,9 +120,9 @@ impl Source for Member {
 fn samples_from_the_future_are_dropped_before_real_ones_join_them() {
     let ahead = [(at(START + 9, 0), 7.0), (at(START + DAY, 5), 8.0), (at(START + 3 * DAY, 5), 9.0)];
     let real = [(at(START, 5), 1.0), (at(START + 9, 30), 2.0), (at(START + 3 * DAY, 9), 3.0)];
-    let real = real.map(|(time, price)| (time.in_cycle(1), price));
     let member = Member::having(&ahead);
-    for sample in &real {
+    // Setting the date back starts a later cycle.
+    for sample in &real.map(|(time, price)| (time.in_cycle(1), price)) {
         member.record.drop_after(sample.0 - Duration::from_secs(60)).unwrap();
         member.hear([sample]);
         member.record.save().unwrap();

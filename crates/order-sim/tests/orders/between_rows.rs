@@ -1,6 +1,6 @@
 //! No folder takes silence for an order's outcome.
 
-use veil_desk::{Quote, Status, Wish};
+use veil_desk::{Placement, Quote, Status, Wish};
 use veil_market::Cause;
 use veil_market::Side::{Buy, Sell};
 use veil_order_sim::wishes::*;
@@ -96,4 +96,23 @@ fn a_quote_that_another_device_has_shown_as_ended_stays_so() {
     assert!(matches!(status(&world, phone, &ask), Status::Ended(_)));
     world.run(ms(3000));
     assert!(matches!(status(&world, phone, &ask), Status::Ended(_)), "the quote is open again");
+}
+
+#[test]
+fn a_stop_that_has_had_its_fills_frees_its_funds_at_once_whoever_placed_it() {
+    let (mut world, alice, bob) = scene();
+    let bid = place(&mut world, bob, "bid", limit(Buy, 1, 1950));
+    place(&mut world, bob, "small bid", limit(Buy, 1, 1860));
+    place(&mut world, bob, "large bid", limit(Buy, 150, 1850));
+    let stop = Placement { stop: Some(price(1900)), fills: Some(1), ..limit(Sell, 100, 1800) };
+    place(&mut world, alice, "stop", stop);
+    world.crash(alice);
+    world.start(alice);
+    world.run(ms(500));
+    world.ask(bob, "fall", cancel(bid.id));
+    world.run(ms(2000));
+    assert_eq!(world.trades(), 1);
+    let sale = world.ask(alice, "sale", Wish::Place(immediate(Sell, 99, 1800)));
+    assert!(done(&sale.outcome).status == FILLED && sale.after < ms(500));
+    world.settle();
 }

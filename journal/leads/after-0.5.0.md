@@ -46,7 +46,7 @@ A source that starts with B was admitted in a bug's file, and one with J elsewhe
 | B31 | An old prover's configuration learns of no revocation | Fixed | The fixtures [showed it](../one-mode.md#a-wrong-guess) for provers of 0.3.0 and beddc04 too |
 | B32 | An older signed backup is put back | Untried | The manual says to check its time |
 | B33 | Another device's bot makes an exit public | Fixed | [exit_forced_by_other_device](../bugs/exit_forced_by_other_device.md), [exit_forced_by_short_pause](../bugs/exit_forced_by_short_pause.md) |
-| B34 | A gateway fills an offer that has ended | Limit | It can do so until the offer's last block, which is a [limit](../../docs/limits.md#dishonest-and-stolen-nodes) |
+| B34 | A gateway fills an offer that has ended | Limit | It can do so until the offer's last block, which is a [limit](../../docs/limits.md#a-dishonest-operator) |
 | B35 | The rerun of `cancel --all` omits ended orders | Not shown | Run with a crash at each step, but only on the new code for sweeps: `the_rerun_of_a_sweep_lists_the_orders_that_the_first_run_ended` |
 | B36 | A refused feed ends orders if the daemon then dies | Refuted | Run: `refused_feed_changes_nothing.py` |
 | B37 | An order is reported as resting, and ends as `would_take` | Fixed | Run: `an_order_that_crosses_as_its_exchange_is_lost_is_not_called_open_and_then_ended`. An order that rests without fees and later comes to cross still ends so, as the manual says |
@@ -72,7 +72,7 @@ A source that starts with B was admitted in a bug's file, and one with J elsewhe
 | J8 | A moved folder leaves its quotes | Fixed | [moved_folder_leaves_quotes](../bugs/moved_folder_leaves_quotes.md) |
 | J9 | A stolen replica redirects nodes | Open | "A replica is stolen" |
 | J10 | A gateway learns when any note is spent | Open | "A gateway is dishonest" |
-| J11 | A stolen builder shows spent funds | Limit | A thief of the receipt key can do so for up to 100 blocks, which is a [limit](../../docs/limits.md#dishonest-and-stolen-nodes) |
+| J11 | A stolen builder shows spent funds | Limit | A thief of the receipt key can do so for up to 100 blocks, which is a [limit](../../docs/limits.md#a-dishonest-operator) |
 | J12 | A busy daemon's memory grows | Open | "A daemon places thousands" |
 | J13 | A guarded quote was `open` after its exchange was lost | Refuted | Run on 0.6.0. The quote was `unknown` at the first reading after a kill, and 1.9 s after a hang, while its guard lasts 4 s |
 | J14 | A wiped ledger replica did not answer for 30 s | Open | [starved_transfer_crawls](../bugs/starved_transfer_crawls.md). "A replica needs a snapshot" |
@@ -93,7 +93,7 @@ A source that starts with B was admitted in a bug's file, and one with J elsewhe
 | J29 | The rejoin of five rests on a timer | Fixed | Sixteen seeds with five sequencers did not show it. By reading, the timer failed if a candidate's clocks stood still. A candidate now [confirms its votes](../confirmed-votes.md) |
 | J30 | Damage passes for a torn write | Open | [Fixed](../bugs/torn_tail_hides_damage.md), and from format level 3 [for a torn mark too](../one-sync.md). "The cluster is still at format level 2. A power cut" |
 | J31 | Another folder's repeat of a sweep ends later orders | Fixed | [The log remembers its id](../bugs/repeated_cancel_all_sweeps_again.md), even if it [comes late](../late-sweeps.md) |
-| J32 | Two folders share a salt | Limit | It takes a dishonest operator and different orders under one request id, and is listed as a [limit](../../docs/limits.md#dishonest-and-stolen-nodes) |
+| J32 | Two folders share a salt | Limit | It takes a dishonest operator and different orders under one request id, and is listed as a [limit](../../docs/limits.md#a-dishonest-operator) |
 | J33 | A step that is filled again reuses its pad | Open | Partly [fixed](../bugs/refilled_step_shows_amounts.md). "A restore loses a posted fill" |
 | J34 | The order path has had no privacy review | Untried | |
 | J35 | A flood of closures holds up receipts | Untried | |

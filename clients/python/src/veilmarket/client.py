@@ -88,7 +88,7 @@ def has_judged_id(error: WalletError) -> bool:
 
 def is_lasting(error: WalletError) -> bool:
     """Whether the wallet has refused the request for good, as it can for a limited token."""
-    return error.details is not None and error.details["kind"] == "refused"
+    return error.details is not None and error.details.get("kind") == "refused"
 
 
 def silence(has_connected: bool) -> WalletError:

@@ -92,6 +92,8 @@ fn every_key_is_replaced_under_load_and_its_thief_is_left_with_nothing() {
     // All of it is on the nodes' own disks.
     let running = Vec::from_iter(running.into_iter().map(|node| node.restart(&cluster)));
     await_trading(&cluster);
+    // No restart waited for the one before it, so this may have been a stop of the whole cluster.
+    cluster.json("operator orders resume");
     assert_eq!(alice.history("trade")[0]["receipt"], first_receipt);
     let new_receipt: Receipt = bob.json("accept old")["receipt"].as_str().unwrap().parse().unwrap();
     assert_eq!(bob.json("sell 0.5 ETH/USDC --price 30")["filled"], "0.5");

@@ -256,3 +256,4 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [release-0.6.0](release-0.6.0.md) | The same for release 0.6.0 |
 | [release-0.7.0](release-0.7.0.md) | The same for release 0.7.0 |
 | [changed-tests-after-0.6.0](changed-tests-after-0.6.0.md) | Tests that changed with the fixes to 0.6.0 |
+| [changed-tests-after-0.7.0](changed-tests-after-0.7.0.md) | Tests that changed with the fixes to 0.7.0 |

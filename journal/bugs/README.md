@@ -626,6 +626,7 @@ These are in the order of their files' names.
 - [The daemon put a quote back after `cancel --all`](refill_undoes_cancel.md)
 - [A step that is filled twice shows the difference](refilled_step_shows_amounts.md)
 - [A refunded deposit was called tradable](refunded_deposit.md)
+- [A broken trade is not in the history if its deposit was refunded](refunded_deposit_hides_broken_trade.md)
 - [A refused action got a receipt after a rebuild](refusal_after_rebuild.md)
 - [A resend that was refused for good settled after a restore](refusal_lost_with_young_backup.md)
 - [A client with no funds fills the ledger's memory](refusals_fill_ledger_memory.md)

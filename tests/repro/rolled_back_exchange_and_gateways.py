@@ -10,6 +10,7 @@ def scenario():
             if not CONTROL:
                 exchange.go_back()
         c.accepting()
+        c.operator("orders", "resume")
         return exchange.check_cancel_held()
 
 

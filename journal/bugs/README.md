@@ -464,6 +464,7 @@ These are in the order of their files' names.
 - [A pasted mail overflowed the wallet's stack](nested_mail_stops_wallet.md)
 - [After a rebuild, `/fills` never became `up_to_date`](never_up_to_date_after_rebuild.md)
 - [Answers that named a new era earned credit, and a slow log then filled](new_era_fills_log.md)
+- [Resends that named an old era kept a slow link busy for 25 s](old_era_resends_fill_link.md)
 - [A new market in FEE stopped freqtrade](new_fee_market_stops_freqtrade.md)
 - [A market's new home leaves its stops behind](new_home_strands_stop.md)
 - [A young backup went unnoticed soon after the receipt key was replaced](new_key_hides_backup.md)
